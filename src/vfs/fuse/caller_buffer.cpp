@@ -44,7 +44,9 @@ bool is_in_mapped_file(pid_t thread, std::deque<ByteRange> segments) {
   ByteRange& first = segments.front();
   const uint64_t held_size = std::min<uint64_t>(first.length, getpagesize() - first.offset % getpagesize());
   first = {first.offset + held_size, first.length - held_size};
-  std::istringstream lines(read_file(fmt::format("/proc/{}/maps", thread)).value_or(""));
+  const Result<std::string> maps = read_file(fmt::format("/proc/{}/maps", thread));
+  if (!maps) return true;
+  std::istringstream lines(*maps);
   for (std::string line; std::getline(lines, line);) {
     uint64_t begin = 0;
     uint64_t end = 0;
@@ -92,6 +94,9 @@ std::optional<CallerBuffer> CallerBuffer::find_rest(pid_t thread, const SystemCa
   const uint64_t max_call_size = INT_MAX & -getpagesize();
   buffer.size_ = std::min({buffer.size_, max_call_size, limit.rlim_cur - std::min(limit.rlim_cur, position)});
   if (buffer.take_bytes(first_part.size()) != first_part) return std::nullopt;
+  std::optional<CallTracker> tracker = CallTracker::track_call(thread);
+  if (!tracker) return std::nullopt;
+  buffer.tracker_ = std::make_shared<CallTracker>(std::move(*tracker));
   return buffer;
 }
 

@@ -5,9 +5,11 @@
 
 #include <array>
 #include <deque>
+#include <memory>
 #include <optional>
 
 #include "base/common/file_types.h"
+#include "vfs/fuse/call_tracker.h"
 
 namespace tgfs::fuse {
 
@@ -23,11 +25,12 @@ struct SystemCall {
 class CallerBuffer {
  public:
   // Returns what follows `first_part` in `call`, which writes at `position`. Returns nothing if the call is
-  // no write that starts with `first_part`, or if its data is in a mapping of a file.
+  // no write that starts with `first_part`, if its data is in a mapping of a file, or if it cannot be tracked.
   static std::optional<CallerBuffer> find_rest(pid_t thread, const SystemCall& call, uint64_t position,
                                                std::string_view first_part);
 
   uint64_t get_size() const { return size_; }
+  const std::shared_ptr<const CallTracker>& get_tracker() const { return tracker_; }
   // Returns the next bytes. Returns none after an unreadable address, or once the caller has a fatal signal.
   std::string take_bytes(uint64_t max_size);
 
@@ -35,6 +38,7 @@ class CallerBuffer {
   pid_t thread_ = 0;
   std::deque<ByteRange> segments_;  // Address ranges.
   uint64_t size_ = 0;
+  std::shared_ptr<const CallTracker> tracker_;
 };
 
 }  // namespace tgfs::fuse

@@ -98,7 +98,9 @@ SystemCall read_system_call(pid_t thread) {
   std::istringstream words(text);
   words >> call.number >> std::hex;
   for (uint64_t& argument : call.arguments) words >> argument;
-  return words ? call : SystemCall();
+  // A worker of io_uring has no stack pointer, and shows a past call of the thread that created it.
+  uint64_t stack_pointer = 0;
+  return words >> stack_pointer && stack_pointer != 0 ? call : SystemCall();
 }
 
 std::optional<bool> read_creation_flag(pid_t thread, int request_flags) {
@@ -219,10 +221,6 @@ void inspect_transfer(fuse_req_t request, const std::string& path, uint64_t posi
     shared.update_value([&](CallerTransfer& value) { value = {kind, call}; });
   };
   run_inspection<CallerTransfer>(get_state(request), inspect, std::move(on_done));
-}
-
-bool can_inspect_caller(fuse_req_t request) {
-  return access(fmt::format("/proc/{}/syscall", fuse_req_ctx(request)->pid).c_str(), R_OK) == 0;
 }
 
 void inspect_positions(fuse_req_t request, const std::string& path,

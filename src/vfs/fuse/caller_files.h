@@ -36,9 +36,6 @@ struct CallerTransfer {
 void inspect_transfer(fuse_req_t request, const std::string& path, uint64_t position, bool needs_position,
                       std::function<void(CallerTransfer)> on_done, uint64_t max_lag = 0);
 
-// Whether /proc shows the system call of the caller. Does not block.
-bool can_inspect_caller(fuse_req_t request);
-
 // Passes the file position of each descriptor with which the caller can write to the mount's `path`.
 void inspect_positions(fuse_req_t request, const std::string& path,
                        std::function<void(std::vector<uint64_t>)> on_done);

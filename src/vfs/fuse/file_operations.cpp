@@ -235,7 +235,7 @@ void apply_write(fuse_req_t request, const char* data, size_t size, off_t offset
   if (is_append && handle.file->has_group_size()) handle.write_position.record_append(position, size);
   if (is_append && (handle.file->has_group_size() || handle.inode->status.size))
     handle.write_position.record_append_end(position + size);
-  if (const uint64_t written_size = take_written_size(request, info->fh, position, size)) {
+  if (const uint64_t written_size = take_written_size(request, *info, position, size)) {
     if (const auto end = handle.split_write.write_end)
       handle.write_position.record_write(position + written_size, *end);
     fuse_reply_write(request, written_size);
@@ -287,19 +287,12 @@ void apply_write(fuse_req_t request, const char* data, size_t size, off_t offset
 
 void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t size, off_t offset,
                 fuse_file_info* info) {
-  MountState& state = get_state(request);
-  FileHandle& handle = state.files.at(info->fh);
-  if (handle.split_write.written_size > 0 && !can_inspect_caller(request)) handle.split_write = {};
-  if (handle.split_write.written_size == 0 || !state.jobs.reserve_thread())
+  if (get_state(request).files.at(info->fh).split_write.written_size == 0)
     return apply_write(request, data, size, offset, info);
-  // A page fault or an execve can end a call early. The thread's next call is not its rest.
-  inspect_transfer(request, handle.inode->path, offset, /*needs_position=*/false,
-                   [&state, request, copy = std::string(data, size), offset,
-                    file_info = *info](const CallerTransfer& transfer) {
-                     SplitWrite& split = state.files.at(file_info.fh).split_write;
-                     if (transfer.call.number >= 0 && transfer.call != split.call) split = {};
-                     apply_write(request, copy.data(), copy.size(), offset, &file_info);
-                   });
+  const auto write_copy = [request, copy = make_bytes(std::string(data, size)), offset, file_info = *info] {
+    apply_write(request, copy.view.data(), copy.view.size(), offset, &file_info);
+  };
+  check_written_call(request, *info, offset, make_callback<void>(request, OnInterrupt::kContinue, write_copy));
 }
 
 Callback<void> make_status_callback(fuse_req_t request) {

@@ -1,5 +1,7 @@
 #include "vfs/fuse/split_write.h"
 
+#include "base/common/event_log.h"
+
 namespace tgfs::fuse {
 namespace {
 
@@ -30,8 +32,9 @@ WriteSource make_write_source(MountState& state, uint64_t key, CallerBuffer rest
     if (!live_state) return;
     read_caller_memory<std::string>(
         *live_state, [buffer] { return buffer->take_bytes(kMaxSourceBytes); },
-        [&files = live_state->files, key, size, on_done](std::string bytes) {
+        [&files = live_state->files, key, size, tracker = buffer->get_tracker(), on_done](std::string bytes) {
           SplitWrite& split = files.at(key).split_write;
+          if (!bytes.empty()) split.tracker = tracker;
           split.written_size += bytes.size();
           split.may_continue = split.written_size < size;
           on_done(std::move(bytes));
@@ -42,13 +45,44 @@ WriteSource make_write_source(MountState& state, uint64_t key, CallerBuffer rest
 
 }  // namespace
 
-uint64_t take_written_size(fuse_req_t request, uint64_t key, uint64_t position, uint64_t size) {
-  SplitWrite& split = get_state(request).files.at(key).split_write;
+void check_written_call(fuse_req_t request, const fuse_file_info& info, uint64_t position,
+                        const Callback<void>& on_done) {
+  MountState& state = get_state(request);
+  SplitWrite& split = state.files.at(info.fh).split_write;
+  if (split.lock_owner != info.lock_owner) {
+    split = {};
+    return on_done({});
+  }
+  const bool may_be_next_part = split.thread == fuse_req_ctx(request)->pid && split.position == position;
+  const auto shared = std::make_shared<SharedValue<CallState>>();
+  state.jobs.run_job(
+      [shared, tracker = split.tracker] {
+        shared->update_value([call_state = tracker->read_state()](CallState& value) { value = call_state; });
+      },
+      kMemoryTimeout,
+      [&state, key = info.fh, shared, may_be_next_part, on_done] {
+        const CallState call_state = shared->copy_value();
+        FileHandle& handle = state.files.at(key);
+        if (call_state == CallState::kCallerExited) {
+          handle.split_write = {};
+        } else if (call_state != CallState::kPending || !may_be_next_part) {
+          log_event("a write was refused: {} has {} bytes beyond the count of the process's previous write",
+                    handle.inode->path, handle.split_write.written_size);
+          return on_done(make_error(EIO, ""));
+        }
+        on_done({});
+      });
+}
+
+uint64_t take_written_size(fuse_req_t request, const fuse_file_info& info, uint64_t position, uint64_t size) {
+  SplitWrite& split = get_state(request).files.at(info.fh).split_write;
   const pid_t thread = fuse_req_ctx(request)->pid;
   // The kernel locks the inode for a whole call, so no other write comes between its requests.
   if (split.thread != thread || split.position != position) split = {.thread = thread};
   const uint64_t written_size = std::min(size, split.written_size);
   split.written_size -= written_size;
+  if (split.written_size == 0) split.tracker.reset();
+  split.lock_owner = info.lock_owner;
   split.position = position + size;
   return written_size;
 }
