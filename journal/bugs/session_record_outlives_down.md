@@ -6,6 +6,6 @@
 
 **Cause.** Only a front end removes the session record, and `down` starts none for a simulation.
 
-**Fix.** None was attempted. `tgfs remove unknown_nodes` clears it.
+**Fix.** `down`, and an `up` that ends the crashed simulation, remove the record after they have ended its processes.
 
-**Test.** `tests/cases/recovery/session_record_outlives_down.sh`, an expected failure.
+**Test.** `tests/cases/recovery/session_record_outlives_down.sh`.

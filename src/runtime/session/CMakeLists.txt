@@ -1,1 +1,1 @@
-tgfs_add_module(session tgfs_common)
+tgfs_add_module(session tgfs_common static::ssl)
