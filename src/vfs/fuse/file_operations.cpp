@@ -388,7 +388,13 @@ void truncate_open_file(fuse_req_t request, uint64_t key, uint64_t size) {
                           file->check_truncation(caller.source_files, truncate);
                         });
   }
-  const std::optional<uint64_t> assumed_size = handle.write_position.find_assumed_size(size);
+  // `truncate` opens this way, and calls fstat only to derive the new size from the result.
+  const bool is_truncate_command =
+      (handle.flags & (O_ACCMODE | O_NONBLOCK | O_APPEND | O_TRUNC)) == (O_WRONLY | O_NONBLOCK) &&
+      handle.written_range.length == 0;
+  const std::optional<uint64_t> assumed_size = is_truncate_command
+                                                   ? handle.write_position.get_assumed_size()
+                                                   : handle.write_position.find_assumed_size(size);
   if (!assumed_size && handle.write_position.translate_offset(size) == size) return truncate({});
   if (!assumed_size) {
     // A read of a report has moved the file position, which is no offset in the members.

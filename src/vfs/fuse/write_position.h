@@ -36,6 +36,10 @@ class WritePosition {
   bool is_extension(uint64_t size) const;
   // Returns the size that each member must have if the caller has derived `offset` from the end of the files.
   std::optional<uint64_t> find_assumed_size(uint64_t offset) const;
+  // As find_assumed_size, for an offset that is known to be derived from the end.
+  std::optional<uint64_t> get_assumed_size() const {
+    return assumed_ends_ ? std::optional(assumed_ends_->second) : std::nullopt;
+  }
 
  private:
   uint64_t position_ = 0;

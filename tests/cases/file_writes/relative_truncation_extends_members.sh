@@ -1,7 +1,6 @@
 #!/bin/bash
 # `truncate -s -1 GROUP` must shorten each member by one byte, or fail. It must not extend shorter members with NUL bytes.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1  # 0: the members have equal sizes.
 
