@@ -115,6 +115,14 @@ std::optional<bool> read_creation_flag(pid_t thread, int request_flags) {
   return (*flags & O_CREAT) != 0;
 }
 
+bool is_stat_of_path(const SystemCall& call) {
+#ifdef SYS_stat
+  if (call.number == SYS_stat || call.number == SYS_lstat) return true;
+#endif
+  return (call.number == SYS_newfstatat && (call.arguments[3] & AT_EMPTY_PATH) == 0) ||
+         (call.number == SYS_statx && (call.arguments[2] & AT_EMPTY_PATH) == 0);
+}
+
 template <typename Value>
 void run_inspection(MountState& state, std::function<void(SharedValue<Value>&)> inspect,
                     std::function<void(Value)> on_done) {
@@ -221,6 +229,15 @@ void inspect_transfer(fuse_req_t request, const std::string& path, uint64_t posi
     shared.update_value([&](CallerTransfer& value) { value = {kind, call}; });
   };
   run_inspection<CallerTransfer>(get_state(request), inspect, std::move(on_done));
+}
+
+void inspect_stat(MountState& state, pid_t thread, std::function<void(bool)> on_done) {
+  if (!state.jobs.reserve_thread()) return on_done(false);
+  const auto inspect = [thread](SharedValue<bool>& shared) {
+    const bool has_path = is_stat_of_path(read_system_call(thread));
+    shared.update_value([&](bool& value) { value = has_path; });
+  };
+  run_inspection<bool>(state, inspect, std::move(on_done));
 }
 
 void inspect_positions(fuse_req_t request, const std::string& path,

@@ -36,6 +36,9 @@ struct CallerTransfer {
 void inspect_transfer(fuse_req_t request, const std::string& path, uint64_t position, bool needs_position,
                       std::function<void(CallerTransfer)> on_done, uint64_t max_lag = 0);
 
+// Passes true if `thread` is known to be in a stat of a path, rather than of a descriptor.
+void inspect_stat(MountState& state, pid_t thread, std::function<void(bool)> on_done);
+
 // Passes the file position of each descriptor with which the caller can write to the mount's `path`.
 void inspect_positions(fuse_req_t request, const std::string& path,
                        std::function<void(std::vector<uint64_t>)> on_done);

@@ -127,6 +127,18 @@ void reply_group_size(fuse_req_t request, uint64_t key, bool is_seek) {
       [reply](const Result<GroupSize>& size) { reply(Result<Result<GroupSize>>(tl::in_place, size)); });
 }
 
+// An open directory outlasts its removal. find and du take two failures of its fstat for a cycle.
+void stat_open_directory(fuse_req_t request, const Inode& inode, const Callback<FileStatus>& on_done) {
+  MountState& state = get_state(request);
+  const auto check_removal = [weak_state = state.weak_from_this(), thread = fuse_req_ctx(request)->pid,
+                              last_status = inode.status, on_done](const Result<FileStatus>& status) {
+    const auto live_state = weak_state.lock();
+    if (!live_state || status || status.error().code != ENOENT) return on_done(status);
+    inspect_stat(*live_state, thread, [=](bool has_path) { on_done(has_path ? status : last_status); });
+  };
+  state.file_system.stat_path(inode.path, check_removal);
+}
+
 void get_attributes(fuse_req_t request, const InodePointer& inode, fuse_file_info* info) {
   MountState& state = get_state(request);
   const bool is_open = inode->open_count > 0 && !is_directory(inode->status);
@@ -153,13 +165,8 @@ void get_attributes(fuse_req_t request, const InodePointer& inode, fuse_file_inf
       // No program repeats an fstat, and each listing has one, so a signal ends it with the last known
       // status.
       is_open_directory ? std::optional(make_stat(*inode)) : std::nullopt);
-  if (!is_open) {
-    // An open directory outlasts its removal. find and du take two failures of this call for a cycle.
-    return state.file_system.stat_path(inode->path, [reply, last_status = inode->status,
-                                                     is_open_directory](const Result<FileStatus>& status) {
-      reply(is_open_directory && !status && status.error().code == ENOENT ? last_status : status);
-    });
-  }
+  if (is_open_directory) return stat_open_directory(request, *inode, reply);
+  if (!is_open) return state.file_system.stat_path(inode->path, reply);
   // The path may lead to another file by now.
   handle->second.file->read_version([reply, last_status = inode->status](const Result<FileVersion>& version) {
     if (!version && version.error().code != EINVAL) return reply(forward_error(version));

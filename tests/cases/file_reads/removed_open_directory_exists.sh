@@ -1,7 +1,6 @@
 #!/bin/bash
 # `stat` of a removed directory's path fails, also in a process that has it open. With trigger=0 it is closed first.
 # user: root
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 mkdir -p export/directory
