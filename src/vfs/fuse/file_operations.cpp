@@ -265,8 +265,10 @@ void apply_write(fuse_req_t request, const char* data, size_t size, off_t offset
         if (kind == TransferKind::kAppend) {
           inspected.file->set_write_flags(flags | O_APPEND);
           // The kernel's size of a group is nominal, so the new file position is no offset in the members.
-          if (inspected.file->has_group_size())
-            return send_write(request, key, copy, position, kAmbiguousOffset, call);
+          if (inspected.file->has_group_size()) {
+            return send_write(request, key, copy, position, kAmbiguousOffset, call,
+                              /*moves_position=*/call.arguments[3] == UINT64_MAX);
+          }
         }
         // A sequential write at an assumed size is ambiguous, unless that is 0, the position after the open.
         const bool is_positioned = kind == TransferKind::kPositioned;

@@ -117,6 +117,7 @@ void reply_group_size(fuse_req_t request, uint64_t key, bool is_seek) {
         if (is_seek && !size.is_uniform && (handle.flags & O_APPEND) == 0)
           return reply_status(request, make_error(ESPIPE, ""));
         handle.write_position.record_size(size.size, size.is_uniform);
+        if (is_seek && result && size.is_uniform) handle.write_position.record_seek_to_end(size.size);
         handle.partial_size = size.is_complete ? std::nullopt : std::optional(size.size);
         if (!size.is_uniform && (handle.flags & O_APPEND) == 0)
           return reply_unequal_sizes(request, key, size);

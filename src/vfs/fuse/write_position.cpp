@@ -30,6 +30,11 @@ void WritePosition::record_size(uint64_t size, bool is_uniform) {
   if (!is_uniform) assumed_ends_.emplace(size, size);
 }
 
+void WritePosition::record_seek_to_end(uint64_t size) {
+  if (position_ == size) write_end_ = size;
+  std::erase(line_ends_, size);
+}
+
 void WritePosition::record_append(uint64_t position, uint64_t size) {
   assumed_ends_ = {assumed_ends_ ? assumed_ends_->first : position, position + size};
 }

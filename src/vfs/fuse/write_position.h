@@ -24,6 +24,8 @@ class WritePosition {
 
   // Records what the caller was told about the size of a group's members.
   void record_size(uint64_t size, bool is_uniform);
+  // Follows record_size if the caller has moved its file position to the common `size` of the members.
+  void record_seek_to_end(uint64_t size);
   // Follows record_size if the caller, whose file position is `position`, was told `min_size` instead.
   void record_hole(uint64_t min_size, uint64_t position) { hole_ = {min_size, position}; }
   // Records an append to a group, for which the kernel assumed that the members end at `position`.
