@@ -1,6 +1,7 @@
 #include "tgfs/stacks/temporary_session.h"
 
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -36,13 +37,23 @@ struct TemporarySession {
   std::unique_ptr<CleanupProcess> cleanup;  // Runs `tgfs down` and then removes `directory`.
 };
 
+// A file system without a limit reports a total of 0.
+bool is_file_system_full(const char* path) {
+  constexpr uint64_t kMinFreeBytes = 128 << 10;
+  constexpr uint64_t kMinFreeInodeCount = 32;
+  struct statvfs status {};
+  return statvfs(path, &status) == 0 &&
+         ((status.f_blocks > 0 && status.f_bavail * status.f_frsize < kMinFreeBytes) ||
+          (status.f_files > 0 && status.f_favail < kMinFreeInodeCount));
+}
+
 // In a container, /tmp can be read-only or lack the sticky bit. Returns the error of /tmp if no parent is
 // usable.
-Result<std::string> create_private_directory() {
+Result<std::string> create_private_directory(bool needs_free_space) {
   Status first_status;
   for (const char* parent :
        std::initializer_list<const char*>{"/tmp", std::getenv("TMPDIR"), "/var/tmp", "/dev/shm"}) {
-    if (parent == nullptr || parent[0] != '/') continue;
+    if (parent == nullptr || parent[0] != '/' || (needs_free_space && is_file_system_full(parent))) continue;
     std::string path = fmt::format("{}/tgfs-stacks-XXXXXX", parent);
     const bool is_created = mkdtemp(path.data()) != nullptr;
     const Status status =
@@ -55,7 +66,8 @@ Result<std::string> create_private_directory() {
 }
 
 Result<TemporarySession> start_temporary_session(std::vector<std::string> launch_arguments) {
-  const Result<std::string> created = create_private_directory();
+  Result<std::string> created = create_private_directory(/*needs_free_space=*/true);
+  if (!created) created = create_private_directory(/*needs_free_space=*/false);
   if (!created) return forward_error(created);
   const std::string& directory = *created;
   auto cleanup = CleanupProcess::start([&] {
