@@ -6,6 +6,7 @@
 
 **Cause.** The time is kept so that `tar` sees no change.
 
-**Fix.** None was attempted.
+**Fix.** Such an open also reads the root's real status, beside its listing. The listing's time ends once that status differs,
+so `tar` sees only real changes.
 
-**Test.** `tests/cases/file_reads/open_export_root_keeps_listed_time.sh`, an expected failure.
+**Test.** `tests/cases/file_reads/open_export_root_keeps_listed_time.sh`.

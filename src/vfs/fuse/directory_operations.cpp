@@ -19,14 +19,15 @@ struct ListRequest {
   bool has_attributes;  // READDIRPLUS.
 };
 
+bool is_path_of_one_node(const std::string& path) {
+  return path.starts_with("/nodes/") && path.find("/@") == std::string::npos;
+}
+
 void cache_listed_attributes(MountState& state, fuse_entry_param& entry) {
   const InodePointer inode = state.inodes.get_inode(entry.ino);
   // A listing lacks the times of a real directory. A stat of an export itself could wait for a hung file
   // system.
-  const std::string& path = inode->path;
-  if (path.starts_with("/nodes/") && path.find("/@") == std::string::npos &&
-      !state.file_system.predict_attributes(path))
-    return;
+  if (is_path_of_one_node(inode->path) && !state.file_system.predict_attributes(inode->path)) return;
   if (inode->open_count == 0) inode->listed_time = std::time(nullptr);
   inode->listed_time_expiry = Clock::now() + kListedTimeTimeout;
   entry.attr = make_stat(*inode);
@@ -77,6 +78,29 @@ Listing add_partial_entry(Listing listing) {
   return listing;
 }
 
+// Returns a callback that runs `on_done` once Inode::opened_version is set too, if `inode` needs that.
+Callback<Listing> fetch_opened_version(MountState& state, const InodePointer& inode,
+                                       Callback<Listing> on_done) {
+  const std::string& path = inode->path;
+  inode->expire_listed_time();
+  if (inode->open_count > 0 || !inode->listed_time || !is_path_of_one_node(path) ||
+      !inode->parent->path.ends_with("/files"))
+    return on_done;
+  const auto pending = std::make_shared<std::pair<int, Result<Listing>>>(2, Listing());
+  const auto finish_call = [pending, on_done = std::move(on_done)] {
+    if (--pending->first == 0) on_done(std::move(pending->second));
+  };
+  state.file_system.stat_path(path, [inode, finish_call](const Result<FileStatus>& status) {
+    if (status) inode->status = *status;
+    inode->opened_version = status ? status->version : std::nullopt;
+    finish_call();
+  });
+  return [pending, finish_call](Result<Listing> listing) {
+    pending->second = std::move(listing);
+    finish_call();
+  };
+}
+
 // The listing is fetched here because the kernel blocks a directory's lookups during READDIR: libfuse 3.14
 // does not pass FUSE_CAP_PARALLEL_DIROPS on.
 void open_directory(fuse_req_t request, const InodePointer& inode, fuse_file_info* info) {
@@ -93,9 +117,9 @@ void open_directory(fuse_req_t request, const InodePointer& inode, fuse_file_inf
     inode->expire_listed_time();
     ++inode->open_count;
   };
-  state.file_system.list_directory(
-      inode->path,
-      [finish = make_callback<Listing>(request, OnInterrupt::kFail, reply)](Result<Listing> listing) {
+  const Callback<Listing> finish =
+      fetch_opened_version(state, inode, make_callback<Listing>(request, OnInterrupt::kFail, reply));
+  state.file_system.list_directory(inode->path, [finish](Result<Listing> listing) {
         // A file has replaced the directory. After ESTALE, the kernel looks the path up again.
         if (!listing && listing.error().code == ENOTDIR) listing.error().code = ESTALE;
         finish(std::move(listing));

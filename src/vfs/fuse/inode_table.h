@@ -39,9 +39,12 @@ struct Inode {
   // and close, so that time stays until `listed_time_expiry`, and then until the directory is closed.
   std::optional<time_t> listed_time;
   TimePoint listed_time_expiry;
+  // Of an export's root at its open with `listed_time`, which a later change ends.
+  std::optional<FileVersion> opened_version;
 
   void expire_listed_time() {
-    if (open_count == 0 && Clock::now() > listed_time_expiry) listed_time.reset();
+    const bool is_changed = opened_version && status.version != opened_version;
+    if (open_count == 0 ? Clock::now() > listed_time_expiry : is_changed) listed_time.reset();
   }
   std::string get_child_path(std::string_view name) const { return fmt::format("{}/{}", path, name); }
 };

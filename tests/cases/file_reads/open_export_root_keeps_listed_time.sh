@@ -2,7 +2,6 @@
 # While a process has an export's root open, `stat` of its path follows the real modification time.
 # With trigger=0 no listing of `files` precedes the open.
 # user: root
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 mkdir export
