@@ -49,7 +49,11 @@ Status remove_daemons(const SessionDirectory& session, const std::string& names)
   // The list is saved first, so that no interruption loses a daemon. One that is still on the roster does not
   // count as removed.
   return session.save_state(SavedState::kRemovedNodes, lines).and_then([&] {
-    return client->remove_daemons(names);
+    Status status = client->remove_daemons(names);
+    // The front end has refused the whole call. After another error, its outcome is unknown.
+    if (!status && (status.error().code == EBUSY || status.error().code == ENOENT))
+      std::ignore = session.save_state(SavedState::kRemovedNodes, *previous_lines);
+    return status;
   });
 }
 

@@ -197,7 +197,7 @@ Result<ExitStatus> recover_session(const SessionDirectory& session, LaunchPlan p
                                    const StartRequest& request) {
   Status checked = check_same_options(session, plan, request);
   if (checked) checked = restore_missing_key(session, request);
-  if (checked && !has_saved_roster(session) && plan.has_launcher())
+  if (checked && !has_saved_roster(session) && !plan.hosts.empty())
     checked = save_inherited_hosts(session, plan.hosts);
   if (!checked) return forward_error(checked);
   // The plan lacks the mount of a front end that was started with `tgfsd`.
