@@ -61,6 +61,20 @@ InodePointer InodeTable::add_lookup(const InodePointer& parent, std::string path
   return inode;
 }
 
+void InodeTable::expire_pins() {
+  const TimePoint now = Clock::now();
+  for (; !pins_.empty() && pins_.front().first <= now; pins_.pop_front())
+    pinned_byte_count_ -= count_inode_bytes(pins_.front().second->path);
+}
+
+bool InodeTable::pin_inode(const InodePointer& inode, Duration duration) {
+  expire_pins();
+  if (pinned_byte_count_ > max_byte_count_ / 2) return false;
+  pinned_byte_count_ += count_inode_bytes(inode->path);
+  pins_.emplace_back(Clock::now() + duration, inode);
+  return true;
+}
+
 void InodeTable::forget_lookups(fuse_ino_t id, uint64_t lookup_count) {
   const auto found = inodes_.find(id);
   if (found != inodes_.end() && (found->second->lookup_count -= lookup_count) == 0)
@@ -91,6 +105,7 @@ std::vector<InodePointer> InodeTable::find_working_directories() const {
 }
 
 void InodeTable::evict_inodes() {
+  expire_pins();
   std::set<std::tuple<Retention, uint64_t, fuse_ino_t>> unused;
   const uint64_t min_age = inodes_.size() / 8;  // The latest ones may be between a lookup and its open.
   const auto add_if_unused = [&](fuse_ino_t id) {

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <fuse_lowlevel.h>
 
+#include <deque>
 #include <vector>
 
 #include "protocol/front_end/group_service.h"
@@ -63,6 +64,8 @@ class InodeTable {
   InodePointer get_inode(fuse_ino_t id);
   // Counts one reference by the kernel to the child of `parent` at `path`.
   InodePointer add_lookup(const InodePointer& parent, std::string path, const FileStatus& status);
+  // Prevents the eviction of `inode` for `duration`. Returns false if half of the table is pinned already.
+  bool pin_inode(const InodePointer& inode, Duration duration);
   void forget_lookups(fuse_ino_t id, uint64_t lookup_count);
   // Makes the next lookup of `path` create an inode: the kernel refuses to reuse that of a removed directory.
   void unlink_directory(const std::string& path) { directories_.erase(path); }
@@ -70,6 +73,7 @@ class InodeTable {
  private:
   void erase_inode(const Inode& inode);
   std::vector<InodePointer> find_working_directories() const;
+  void expire_pins();
   void evict_inodes();
 
   absl::flat_hash_map<fuse_ino_t, InodePointer> inodes_;
@@ -79,6 +83,8 @@ class InodeTable {
   uint64_t eviction_byte_count_ = max_byte_count_;  // Higher while the inodes in use exceed that.
   fuse_ino_t last_id_ = FUSE_ROOT_ID - 1;
   uint64_t use_count_ = 0;
+  std::deque<std::pair<TimePoint, InodePointer>> pins_;  // With their expiries.
+  uint64_t pinned_byte_count_ = 0;
   InodePointer root_;
 };
 

@@ -12,6 +12,7 @@ namespace tgfs::fuse {
 namespace {
 
 constexpr double kDirectoryEntryTimeoutSeconds = 1.0;
+constexpr Duration kDirectoryPinDuration = std::chrono::milliseconds(1500);  // Outlasts the kernel's entry.
 // Saves the stat that follows a real file's lookup a second trip to the node.
 constexpr double kSizeTimeoutSeconds = 0.002;
 constexpr Duration kListedLookupTimeout = std::chrono::milliseconds(2);
@@ -208,7 +209,10 @@ fuse_entry_param add_entry(MountState& state, const InodePointer& parent, std::s
   const InodePointer inode = state.inodes.add_lookup(parent, std::move(path), status);
   fuse_entry_param entry{.ino = inode->id, .attr = make_stat(*inode)};
   if (state.may_splice_from_cache && is_generated_file(status)) entry.attr.st_size = kGeneratedInodeSize;
-  if (is_directory(status)) entry.entry_timeout = kDirectoryEntryTimeoutSeconds;
+  // rsync opens real directories with O_PATH, which takes the inode of a cached entry even if it is evicted.
+  const bool needs_pin = inode->path.find("/files/") != std::string::npos;
+  if (is_directory(status) && (!needs_pin || state.inodes.pin_inode(inode, kDirectoryPinDuration)))
+    entry.entry_timeout = kDirectoryEntryTimeoutSeconds;
   return entry;
 }
 

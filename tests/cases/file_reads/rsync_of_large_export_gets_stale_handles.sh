@@ -2,7 +2,6 @@
 # A new O_PATH descriptor of a directory works, as rsync needs, also just after the front end has evicted its inode. With
 # trigger=0 the tree fits into the inode table.
 # user: root
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 mkdir export
