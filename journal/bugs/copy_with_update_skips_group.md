@@ -7,6 +7,7 @@
 **Cause.** The modification time of a group is the current time.
 
 **Fix.** None. A destination needs the time of its oldest member and a source that of its newest, and `stat` does not say
-which the group is. Either would also make each `stat` wait for every node.
+which the group is: `strace` shows the same `newfstatat` for `cp -u SOURCE GROUP` and `cp -u GROUP COPY`, and no later call on
+the group if `cp` skips it. Either would also make each `stat` wait for every node.
 
 **Test.** `tests/cases/file_writes/copy_with_update_skips_group.sh`, an expected failure.

@@ -9,6 +9,7 @@ writes nothing.
 
 **Fix.** None. A program that writes record N to a group, one of whose members missed record N - 1, sends the same
 requests. An append would put its record at the wrong offset and report success, so the write is refused. `strace` shows the same calls for
-`position="append"` and `access="direct"`.
+`position="append"` and `access="direct"`. After the refusal the program makes no further call on the file, not even `close`, so no
+other error can reach it. It loses the line in the same way after `ENOSPC` on a local file system.
 
 **Test.** `tests/cases/file_writes/fortran_append_to_group_is_lost.sh`, an expected failure.

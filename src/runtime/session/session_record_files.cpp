@@ -20,7 +20,7 @@ std::vector<std::string> list_session_record_paths(const std::string& key_file, 
   SHA256(key.data(), key.size(), digest.data());
   for (const char* directory : {"/var/tmp", "/tmp"}) {
     paths.push_back(fmt::format("{}/.tgfs-{:02x}.session-{}", directory,
-                                 fmt::join(std::span(digest).first(8), ""), address));
+                                fmt::join(std::span(digest).first(8), ""), address));
   }
   return paths;
 }

@@ -25,7 +25,8 @@ struct SystemCall {
 class CallerBuffer {
  public:
   // Returns what follows `first_part` in `call`, which writes at `position`. Returns nothing if the call is
-  // no write that starts with `first_part`, if its data is in a mapping of a file, or if it cannot be tracked.
+  // no write that starts with `first_part`, if its data is in a mapping of a file, or if it cannot be
+  // tracked.
   static std::optional<CallerBuffer> find_rest(pid_t thread, const SystemCall& call, uint64_t position,
                                                std::string_view first_part);
 

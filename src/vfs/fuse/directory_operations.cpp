@@ -120,10 +120,10 @@ void open_directory(fuse_req_t request, const InodePointer& inode, fuse_file_inf
   const Callback<Listing> finish =
       fetch_opened_version(state, inode, make_callback<Listing>(request, OnInterrupt::kFail, reply));
   state.file_system.list_directory(inode->path, [finish](Result<Listing> listing) {
-        // A file has replaced the directory. After ESTALE, the kernel looks the path up again.
-        if (!listing && listing.error().code == ENOTDIR) listing.error().code = ESTALE;
-        finish(std::move(listing));
-      });
+    // A file has replaced the directory. After ESTALE, the kernel looks the path up again.
+    if (!listing && listing.error().code == ENOTDIR) listing.error().code = ESTALE;
+    finish(std::move(listing));
+  });
 }
 
 template <bool kHasAttributes>

@@ -294,7 +294,8 @@ void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t 
   const auto write_copy = [request, copy = make_bytes(std::string(data, size)), offset, file_info = *info] {
     apply_write(request, copy.view.data(), copy.view.size(), offset, &file_info);
   };
-  check_written_call(request, *info, offset, make_callback<void>(request, OnInterrupt::kContinue, write_copy));
+  check_written_call(request, *info, offset,
+                     make_callback<void>(request, OnInterrupt::kContinue, write_copy));
 }
 
 Callback<void> make_status_callback(fuse_req_t request) {

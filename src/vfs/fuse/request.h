@@ -18,13 +18,13 @@ namespace tgfs::fuse {
 // The latest write call of a handle. See split_write.h.
 struct SplitWrite {
   pid_t thread = 0;
-  uint64_t lock_owner = 0;  // Identifies the thread's process.
+  uint64_t lock_owner = 0;    // Identifies the thread's process.
   uint64_t position = 0;      // Of its next request.
   uint64_t written_size = 0;  // From `position` on.
   bool may_continue = false;  // It may have further bytes after those.
   SystemCall call;
   std::shared_ptr<const CallTracker> tracker;  // Set while `written_size` is not 0.
-  std::optional<uint64_t> write_end;  // In the members, if it moves the file position.
+  std::optional<uint64_t> write_end;           // In the members, if it moves the file position.
 };
 
 struct FileHandle {

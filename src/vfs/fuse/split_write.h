@@ -9,8 +9,8 @@
 namespace tgfs::fuse {
 
 // Call this first for a write request at `position` while SplitWrite::written_size is not 0. A page fault can
-// end a call before the bytes that are already written. The next call of that process may repeat them or follow
-// them, so it fails.
+// end a call before the bytes that are already written. The next call of that process may repeat them or
+// follow them, so it fails.
 void check_written_call(fuse_req_t request, const fuse_file_info& info, uint64_t position,
                         const Callback<void>& on_done);
 
