@@ -7,6 +7,6 @@ until the lease ends. 5760c04 does not have this.
 
 **Cause.** From reading the code: `observe_debugger` notices only a newly pending SIGCONT, and the first one is still pending.
 
-**Fix.** None was tried.
+**Fix.** If a SIGCONT is pending, `stop_for` sends SIGSTOP, which discards it. The lease then has a hold like any other.
 
 **Test.** `tests/cases/leases/second_resume_under_debugger_keeps_lease.sh`.

@@ -178,10 +178,11 @@ Status ProcessController::change_lease(const Process& process, LeaseOwner owner,
 
 Status ProcessController::stop_process(const ProcessPointer& process, int signal_number, LeaseOwner owner,
                                        TimePoint lease_expiry) {
-  // A debugger's stop serves a snapshot, but a `stop` must outlast it.
+  // A debugger's stop serves a snapshot, but a `stop` must outlast it. A pending SIGCONT would hide a later
+  // `resume`, and only a stop signal discards it.
   const bool accepts_trace_stop = lease_expiry != kNever &&
                                   read_stop_state(*process) == StopState::kDebugged &&
-                                  is_in_lasting_trace_stop(*process);
+                                  !is_resume_pending(*process) && is_in_lasting_trace_stop(*process);
   const auto needs_signal = [&](StopState state) {
     return state == StopState::kRunning || (state == StopState::kDebugged && !accepts_trace_stop);
   };
@@ -209,9 +210,9 @@ Status ProcessController::stop_process(const ProcessPointer& process, int signal
   if (*state == StopState::kStopping)
     return wait_until_stopped(*process, std::move(state_lock), lease_expiry);
   if (!needs_signal(*state)) return {};
-  if (*state == StopState::kRunning) remove_from_other_records(*process);
-  const auto origin =
-      *state == StopState::kRunning ? StopHold::Origin::kNewStop : StopHold::Origin::kRepeatedStop;
+  const bool is_new_stop = *state == StopState::kRunning || is_resume_pending(*process);
+  if (is_new_stop) remove_from_other_records(*process);
+  const auto origin = is_new_stop ? StopHold::Origin::kNewStop : StopHold::Origin::kRepeatedStop;
   if (signal_number != SIGSTOP) return send_stop_signal(process, signal_number, origin, owner, lease_expiry);
   for (const pid_t thread_id : process->list_threads().value_or(std::vector<pid_t>())) {
     if (Status status = check_not_waiting_for_mount(*process, read_blocked_context(*process, thread_id));
@@ -486,7 +487,6 @@ Result<bool> ProcessController::extend_stop(const ProcessPointer& process, Lease
           read_thread_status(*process, process->get_pid()).value_or(ThreadStatus()).tracer_id;
       if (tracer_id != 0 && is_debugger(tracer_id)) {
         external_stop.debugged_process = process;
-        external_stop.has_pending_resume = has_pending_signal(*process, SIGCONT);
         start_observation();
       }
     }
@@ -562,9 +562,7 @@ void ProcessController::adopt_late_stops() {
 bool ProcessController::observe_debugger(ExternalStop& external_stop) {
   const ProcessPointer process = external_stop.debugged_process;
   if (!process) return false;
-  const bool has_pending_resume = has_pending_signal(*process, SIGCONT);
-  if (!std::exchange(external_stop.has_pending_resume, has_pending_resume) && has_pending_resume)
-    external_stop.leases = {};
+  if (is_resume_pending(*process)) external_stop.leases = {};
   const TimePoint expiry = external_stop.leases.get_expiry();
   const ThreadStatus thread = read_thread_status(*process, process->get_pid()).value_or(ThreadStatus());
   if (expiry > Clock::now() && thread.tracer_id != 0) return true;

@@ -61,7 +61,6 @@ class ProcessController {
   struct ExternalStop {
     LeaseSet leases;
     ProcessPointer debugged_process;  // Null unless a debugger holds it.
-    bool has_pending_resume = false;  // A SIGCONT stays pending during the debugger's stop.
   };
   using Stops = std::map<uint64_t, Stop>;  // By process key.
 

@@ -2,7 +2,6 @@
 # Under gdb, one session issues `stop`, and another `resume` and then `stop_for`. The first node server is paused from before
 # the `resume` until after the detach. The rank is stopped during its lease. With trigger=0 there is no pause.
 # packages: gdb
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 start_job 1 sleep 600

@@ -2,7 +2,6 @@
 # Under gdb, one session issues `stop`, and another `resume` and then `stop_for`. The rank is stopped after the detach.
 # With trigger=0 there is no `stop`.
 # packages: gdb
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 start_job 1 sleep 600

@@ -2,7 +2,6 @@
 # gdb holds a rank. A session issues `resume` and then `stop_for`, and a second session issues `resume`. That ends the lease,
 # so the rank runs after the detach. With trigger=0 the first `resume` is omitted.
 # packages: gdb
-# expected_failure: race
 trigger=1
 . "$CASE_COMMON"
 attach_debugger() {
