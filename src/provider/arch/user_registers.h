@@ -41,8 +41,9 @@ std::vector<NamedRegister> name_registers(const Registers& registers, std::optio
 
 // The thread is in a ptrace stop of the calling thread.
 std::optional<UserRegisters> read_user_registers(pid_t thread_id);
-// Returns two words for each 128-bit register, and then one digest of all other data registers.
-std::vector<uint64_t> read_vector_registers(pid_t thread_id);
+// Two words for each 128-bit register, and then one digest of all other data registers.
+using VectorRegisters = std::array<uint64_t, 2 * kVectorRegisterCount + 1>;
+std::optional<VectorRegisters> read_vector_registers(pid_t thread_id);
 // Makes the kernel restart a call that the stop alone has failed with EINTR, if the architecture allows it.
 void restart_system_call(pid_t thread_id, const UserRegisters& registers);
 

@@ -50,4 +50,17 @@ __attribute__((no_sanitize("address", "thread"))) int run_in_helper_process(
   return error_code;
 }
 
+void HelperMutex::lock() {
+  for (;;) {
+    const uint32_t release_count = releases_.get_count();
+    if (pthread_t previous = 0; owner_.compare_exchange_strong(previous, pthread_self())) return;
+    releases_.wait_for_event(release_count, kNever);
+  }
+}
+
+void HelperMutex::unlock() {
+  if (owner_ == pthread_self()) owner_ = 0;
+  releases_.add_event();
+}
+
 }  // namespace tgfs::process

@@ -2,6 +2,9 @@
 #pragma once
 
 #include <absl/functional/function_ref.h>
+#include <pthread.h>
+
+#include "base/common/event_count.h"
 
 namespace tgfs::process {
 
@@ -11,5 +14,17 @@ namespace tgfs::process {
 // when the calling thread exits.
 // Returns 0, or the errno of `clone`.
 int run_in_helper_process(absl::FunctionRef<void()> function, int parent_death_signal);
+
+// The only mutex that a helper may take, since SIGKILL can end it at any instruction. That excludes `malloc`.
+class HelperMutex {
+ public:
+  void lock();
+  // Has no effect unless the calling thread or its helper holds the mutex.
+  void unlock();
+
+ private:
+  std::atomic<pthread_t> owner_ = 0;
+  EventCount releases_;
+};
 
 }  // namespace tgfs::process

@@ -51,24 +51,34 @@ void PolledFile::keep_file(FileDescriptor file) {
       ++kept_file_count <= std::min(kMaxKeptFileCount, sysconf(_SC_OPEN_MAX) / 4 - reserved_count);
   if (int previous = -1; is_within_limit && descriptor_.compare_exchange_strong(previous, file.get())) {
     file.release();
-    if (is_registered_.exchange(true)) return;
-    const std::lock_guard lock(get_registry().mutex);
-    get_registry().files.insert(this);
   } else {
     --kept_file_count;
   }
 }
 
+ssize_t PolledFile::read_prefix(const char* path, int directory_descriptor, std::span<char> buffer) {
+  // SIGKILL can end a helper process during the read. The next call of its thread closes that descriptor.
+  thread_local int descriptor = -1;
+  if (descriptor >= 0) close(std::exchange(descriptor, -1));
+  descriptor = take_file().release();
+  if (descriptor < 0) descriptor = openat(directory_descriptor, path, O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return -1;
+  const ssize_t size = pread(descriptor, buffer.data(), buffer.size(), 0);
+  FileDescriptor file(std::exchange(descriptor, -1));
+  if (size >= 0 && static_cast<size_t>(size) < buffer.size() && is_registered_) keep_file(std::move(file));
+  return size;
+}
+
 Result<std::string> PolledFile::read_content(const char* path, int directory_descriptor) {
-  FileDescriptor file = take_file();
-  if (!file) file.reset(openat(directory_descriptor, path, O_RDONLY | O_CLOEXEC));
-  if (!file) return make_system_error(path);
+  if (!is_registered_.exchange(true)) {
+    const std::lock_guard lock(get_registry().mutex);
+    get_registry().files.insert(this);
+  }
   std::array<char, 4096> buffer;
-  const ssize_t size = pread(file.get(), buffer.data(), buffer.size(), 0);
+  const ssize_t size = read_prefix(path, directory_descriptor, buffer);
   if (size < 0) return make_system_error(path);
   // `status` lists all groups of its user.
   if (static_cast<size_t>(size) == buffer.size()) return read_file(path, directory_descriptor);
-  keep_file(std::move(file));
   return std::string(buffer.data(), size);
 }
 

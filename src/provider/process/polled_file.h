@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <span>
 
 #include "base/common/file_descriptor.h"
 
@@ -18,6 +19,9 @@ class PolledFile {
   // Reads the file at `path`, which must be the same in each call, relative to `directory_descriptor`. All
   // objects together keep a quarter of RLIMIT_NOFILE at most; the others open their file for each read.
   Result<std::string> read_content(const char* path, int directory_descriptor);
+  // The same for as much as fits in `buffer`, without a mutex or an allocation. Returns the size, or -1 with
+  // errno. Keeps the file open only after a call of read_content.
+  ssize_t read_prefix(const char* path, int directory_descriptor, std::span<char> buffer);
   // Takes `count` descriptors from that quarter. The files beyond the remainder are closed at their next
   // read.
   static void set_reserved_count(size_t count);

@@ -13,6 +13,8 @@
 namespace tgfs::process {
 namespace {
 
+constexpr std::array kThreadFileNames = {"status", "syscall", "schedstat"};  // By ThreadFile.
+
 Error translate_error(const Error& error) {
   return error.code == ENOENT || error.code == ESRCH ? make_exited_error().value() : error;
 }
@@ -108,7 +110,7 @@ Result<ProcessPointer> Process::reopen(uint64_t key, uint64_t inode) {
 }
 
 Process::~Process() {
-  while (!marked_thread_ids_.empty()) set_wakeup_mark(*marked_thread_ids_.begin(), /*is_marked=*/false);
+  for (const pid_t thread_id : marked_thread_ids_) lock_wakeup_mark(thread_id, /*is_marked=*/false);
 }
 
 std::string Process::get_pinned_path(std::string_view name) const {
@@ -130,18 +132,30 @@ Result<std::string> Process::read_thread_file(pid_t thread_id, std::string_view 
 }
 
 Result<std::string> Process::read_thread_file(pid_t thread_id, ThreadFile file) const {
-  constexpr std::array kNames = {"status", "syscall", "schedstat"};
   const auto index = static_cast<size_t>(file);
-  if (thread_id != pid_) return read_thread_file(thread_id, kNames[index]);
+  if (thread_id != pid_) return read_thread_file(thread_id, kThreadFileNames[index]);
   return main_thread_files_[index]
-      .read_content(fmt::format("task/{}/{}", pid_, kNames[index]).c_str(), directory_.get())
+      .read_content(format_short_path("task/{}/{}", pid_, kThreadFileNames[index]).data(), directory_.get())
       .map_error(translate_error);
+}
+
+std::string_view Process::read_thread_file(pid_t thread_id, ThreadFile file, std::span<char> buffer) const {
+  const auto index = static_cast<size_t>(file);
+  const auto path = format_short_path("task/{}/{}", thread_id, kThreadFileNames[index]);
+  PolledFile temporary_file;
+  PolledFile& polled_file = thread_id == pid_ ? main_thread_files_[index] : temporary_file;
+  const ssize_t size = polled_file.read_prefix(path.data(), directory_.get(), buffer);
+  return {buffer.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))};
 }
 
 std::string Process::read_link(const std::string& name) const {
   std::array<char, PATH_MAX> target;
-  const ssize_t size = readlinkat(directory_.get(), name.c_str(), target.data(), target.size());
-  return {target.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))};
+  return std::string(read_link(name.c_str(), target));
+}
+
+std::string_view Process::read_link(const char* name, std::span<char> buffer) const {
+  const ssize_t size = readlinkat(directory_.get(), name, buffer.data(), buffer.size());
+  return {buffer.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))};
 }
 
 Result<ProcessStat> Process::read_stat() const {
@@ -161,7 +175,7 @@ Result<std::vector<pid_t>> Process::list_threads() const {
 }
 
 bool Process::has_thread(pid_t thread_id) const {
-  return faccessat(directory_.get(), fmt::format("task/{}", thread_id).c_str(), F_OK, 0) == 0;
+  return faccessat(directory_.get(), format_short_path("task/{}", thread_id).data(), F_OK, 0) == 0;
 }
 
 bool Process::set_as_signal_owner(int descriptor, int signal_number) const {
@@ -200,11 +214,9 @@ void Process::lock_wakeup_mark(pid_t thread_id, bool is_marked) const {
   fcntl(get_shared_mark_file(), F_OFD_SETLK, &mark);
 }
 
-void Process::set_wakeup_mark(pid_t thread_id, bool is_marked) const {
-  lock_wakeup_mark(thread_id, is_marked);
+void Process::adopt_wakeup_mark(pid_t thread_id) const {
   const std::lock_guard lock(mark_mutex_);
-  marked_thread_ids_.erase(thread_id);
-  if (is_marked) marked_thread_ids_.insert(thread_id);
+  marked_thread_ids_.insert(thread_id);
 }
 
 bool Process::has_wakeup_mark(pid_t thread_id) const {

@@ -46,14 +46,18 @@ class Process : public std::enable_shared_from_this<Process> {
   Result<std::string> read_thread_file(pid_t thread_id, std::string_view name) const;
   // Keeps the files of the main thread open.
   Result<std::string> read_thread_file(pid_t thread_id, ThreadFile file) const;
+  // The same for as much as fits in `buffer`, without a mutex or an allocation. Empty after an error.
+  std::string_view read_thread_file(pid_t thread_id, ThreadFile file, std::span<char> buffer) const;
   // Returns the target of the symbolic link `name`, or an empty string.
   std::string read_link(const std::string& name) const;
+  std::string_view read_link(const char* name, std::span<char> buffer) const;
   // Keeps the file open.
   Result<ProcessStat> read_stat() const;
   // Of all threads. Returns 0 after the exit.
   uint64_t read_page_fault_count() const { return read_stat().value_or(ProcessStat()).page_fault_count; }
   // The main thread comes first.
   Result<std::vector<pid_t>> list_threads() const;
+  // Allocates no memory.
   bool has_thread(pid_t thread_id) const;
   // False for a zombie.
   bool has_exited() const { return !has_thread(pid_); }
@@ -66,10 +70,10 @@ class Process : public std::enable_shared_from_this<Process> {
   bool is_tgfs_daemon() const;
   // Whether the process may see other thread IDs than the calling process does.
   bool is_in_other_pid_namespace() const;
-  // A mark tells the node servers of other sessions that reads wake the thread. It ends with this object.
-  void set_wakeup_mark(pid_t thread_id, bool is_marked) const;
-  // The same for a signal handler, but the mark outlasts this object unless set_wakeup_mark follows.
+  // A mark tells the node servers of other sessions that reads wake the thread. Async-signal-safe.
   void lock_wakeup_mark(pid_t thread_id, bool is_marked) const;
+  // Makes the thread's mark end with this object.
+  void adopt_wakeup_mark(pid_t thread_id) const;
   // Ignores the caller's own marks.
   bool has_wakeup_mark(pid_t thread_id) const;
 

@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <array>
 #include <csignal>
 #include <optional>
 #include <vector>
@@ -43,6 +44,14 @@ struct ProcessStat {
 Result<ProcessStat> parse_process_stat(std::string_view text);
 
 inline std::string_view get_file_name(std::string_view path) { return path.substr(path.rfind('/') + 1); }
+
+// Formats a path below /proc/PID as a null-terminated string, without an allocation.
+template <typename... Arguments>
+std::array<char, 48> format_short_path(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  std::array<char, 48> path{};
+  fmt::format_to_n(path.data(), path.size() - 1, format, std::forward<Arguments>(arguments)...);
+  return path;
+}
 
 double convert_to_seconds(uint64_t ticks);
 // On the clock of `start_ticks`.

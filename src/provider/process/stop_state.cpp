@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "provider/process/capture/tracer.h"
+#include "provider/process/helper_process.h"
 #include "provider/process/polling.h"
 
 namespace tgfs::process {
@@ -32,6 +33,7 @@ constexpr Duration kRecordLifetime = 10min;
 constexpr auto kSignalCalls = std::to_array<uint64_t>({SYS_kill, SYS_tkill, SYS_tgkill});
 
 struct ThreadRecord {
+  size_t tracer_count = 0;  // Of register_tracer. The record is kept while it has one.
   // Of seize_thread. They differ during a call.
   uint64_t started_call_count = 0;
   uint64_t finished_call_count = 0;
@@ -64,15 +66,24 @@ class ThreadRecords {
     if (now >= cleanup_time_ + kRecordLifetime) {
       std::erase_if(records_, [this](const auto& entry) {
         const ThreadRecord& record = entry.second;
-        return record.update_time < cleanup_time_ && record.started_call_count == record.finished_call_count;
+        return record.update_time < cleanup_time_ && record.tracer_count == 0;
       });
       cleanup_time_ = now;
     }
     update(records_[thread_id]);
   }
 
+  // For a registered tracer, which must not change the table's structure.
+  template <typename Update>
+  void update_existing_record(pid_t thread_id, const Update& update) {
+    const std::lock_guard lock(mutex_);
+    update(records_.at(thread_id));
+  }
+
+  void unlock_after_tracer_exit() { mutex_.unlock(); }
+
  private:
-  std::mutex mutex_;
+  HelperMutex mutex_;
   std::unordered_map<pid_t, ThreadRecord> records_;
   TimePoint cleanup_time_;
 };
@@ -237,13 +248,24 @@ bool is_debugger(pid_t tracer_id) {
   return name && trim_text(*name) != kTracerThreadName;
 }
 
+void register_tracer(pid_t thread_id) {
+  get_records().update_record(thread_id, [](ThreadRecord& record) { ++record.tracer_count; });
+}
+
+void unregister_tracer(pid_t thread_id) {
+  get_records().unlock_after_tracer_exit();
+  get_records().update_existing_record(thread_id, [](ThreadRecord& record) {
+    if (--record.tracer_count == 0) record.finished_call_count = record.started_call_count;
+  });
+}
+
 int seize_thread(pid_t thread_id, bool is_sleeping) {
   const pid_t tracer_id = gettid();  // Successive tracers share their thread-local variables.
   uint64_t call_number = 0;
-  get_records().update_record(thread_id,
-                              [&](ThreadRecord& record) { call_number = ++record.started_call_count; });
+  get_records().update_existing_record(
+      thread_id, [&](ThreadRecord& record) { call_number = ++record.started_call_count; });
   const int error_code = ptrace(PTRACE_SEIZE, thread_id, nullptr, nullptr) == 0 ? 0 : errno;
-  get_records().update_record(thread_id, [&](ThreadRecord& record) {
+  get_records().update_existing_record(thread_id, [&](ThreadRecord& record) {
     ++record.finished_call_count;
     if (error_code != 0) return;
     record.seizure_number = call_number;
@@ -260,7 +282,7 @@ int seize_thread(pid_t thread_id, bool is_sleeping) {
 void record_trace_stop(const Process& process, pid_t thread_id, bool is_group_stop) {
   bool was_woken = false;
   bool is_woken = false;
-  get_records().update_record(thread_id, [&](ThreadRecord& record) {
+  get_records().update_existing_record(thread_id, [&](ThreadRecord& record) {
     if (!is_group_stop) record.running_time = record.update_time;
     was_woken = record.traced_state != 'R';
     record.traced_state = record.resting_state = is_group_stop ? 'T' : record.seized_state;
@@ -269,8 +291,7 @@ void record_trace_stop(const Process& process, pid_t thread_id, bool is_group_st
     record.stop_number = record.seizure_number;
     record.update_time = Clock::now();
   });
-  // Without a lock, because SIGKILL ends a tracer mostly at the return of a system call.
-  if (was_woken || is_woken) process.set_wakeup_mark(thread_id, is_woken);
+  if (was_woken || is_woken) process.lock_wakeup_mark(thread_id, is_woken);
 }
 
 uint64_t count_interrupted_sleeps(pid_t thread_id) {

@@ -21,10 +21,15 @@ bool has_pending_signal(const Process& process, int number, bool default_value =
 // Whether the thread `tracer_id` exists and is not the tracer of any session.
 bool is_debugger(pid_t tracer_id);
 
+// The parent thread of a tracer calls these before its start and after its exit, which SIGKILL may have
+// caused.
+void register_tracer(pid_t thread_id);
+void unregister_tracer(pid_t thread_id);
 // Calls PTRACE_SEIZE, and returns 0 or its errno. `is_sleeping`: the caller will interrupt a sleep of the
 // thread.
 int seize_thread(pid_t thread_id, bool is_sleeping);
-// The tracer calls this for each stop of a thread that it has seized, before it detaches.
+// The tracer calls this for each stop of a thread that it has seized, before it detaches. Leaves a wake-up
+// mark on a thread that was stopped or sleeping.
 void record_trace_stop(const Process& process, pid_t thread_id, bool is_group_stop);
 // How often reads have stopped the thread during a sleep. Restarts at 0 after 10 minutes without a read.
 uint64_t count_interrupted_sleeps(pid_t thread_id);

@@ -1,10 +1,10 @@
 #!/bin/bash
 # Rank 0 is stopped. While a client reads the other ranks' registers, the node server's tracer processes are killed for 2 s. Those
 # reads may fail, but a later `resume` is `ok`. With trigger=0 the tracers get signal 0.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 start_job 32 sleep 600
+wait_until_idle
 start_session
 tgfs write jobs/job/@0/ctl stop
 while [[ ! -e finished ]]; do tgfs read jobs/job/@1-31:timeout=1s/registers > /dev/null 2>&1 || true; done &
@@ -23,5 +23,6 @@ while time.monotonic() < deadline:
 END
 touch finished
 wait "$reader_pid"
-for command in 'stop_for 1s' resume; do run_tgfs write jobs/job/@0:timeout=1s/ctl "$command"; done
+for command in 'stop_for 1s' resume; do run_tgfs write jobs/job/@0:timeout=20s/ctl "$command"; expect_status 0; done
+run_tgfs read jobs/job/@all:timeout=20s/registers
 expect_status 0

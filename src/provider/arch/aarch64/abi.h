@@ -25,6 +25,7 @@ inline constexpr std::array kCalleeSavedRegisters = {kX19, kX20, kX21, kX22, kX2
 inline constexpr std::array<uint8_t, 8> kCallArgumentRegisters = {0, 1, 2, 3, 4, 5, 6, 7};  // Of a function.
 inline constexpr std::array kArgumentRegisters = {kX0, kX1, kX2, kX3, kX4, kX5};
 inline constexpr unsigned kFirstVectorRegister = 64;
+inline constexpr size_t kVectorRegisterCount = 32;
 
 inline constexpr bool kCanRestartSystemCalls = false;  // See restart_system_call.
 

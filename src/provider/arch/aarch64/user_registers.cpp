@@ -67,18 +67,19 @@ std::optional<UserRegisters> read_user_registers(pid_t thread_id) {
   return registers;
 }
 
-std::vector<uint64_t> read_vector_registers(pid_t thread_id) {
+std::optional<VectorRegisters> read_vector_registers(pid_t thread_id) {
   user_fpsimd_struct registers{};
   if (!read_register_set(thread_id, NT_PRFPREG, registers)) return {};
-  std::vector<uint64_t> words(sizeof(registers.vregs) / (sizeof(uint64_t)));
+  VectorRegisters words;
+  static_assert(sizeof(words) == sizeof(registers.vregs) + sizeof(uint64_t));
   std::memcpy(words.data(), registers.vregs, sizeof(registers.vregs));
-  std::string state(16384, '\0');
+  std::array<char, 16384> state{};
   iovec buffer{state.data(), state.size()};
-  state.resize(ptrace(PTRACE_GETREGSET, thread_id, uintptr_t{NT_ARM_SVE}, &buffer) == 0 ? buffer.iov_len : 0);
+  size_t size = ptrace(PTRACE_GETREGSET, thread_id, uintptr_t{NT_ARM_SVE}, &buffer) == 0 ? buffer.iov_len : 0;
   // Without live SVE state, the register set is a header and a copy of `registers`.
   constexpr size_t kFlagsOffset = 12;
-  if (state.size() > kFlagsOffset && (state[kFlagsOffset] & 1) == 0) state.clear();
-  words.push_back(std::hash<std::string>()(state));
+  if (size > kFlagsOffset && (state[kFlagsOffset] & 1) == 0) size = 0;
+  words.back() = std::hash<std::string_view>()({state.data(), size});
   return words;
 }
 

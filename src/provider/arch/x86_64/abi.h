@@ -26,6 +26,7 @@ inline constexpr std::array kArgumentRegisters = {kRdi, kRsi, kRdx, kR10, kR8, k
 inline constexpr std::array kCallArgumentRegisters = {kRdi, kRsi, kRdx, kRcx, kR8, kR9};  // Of a function.
 // DWARF's number of the first register that read_vector_registers returns.
 inline constexpr unsigned kFirstVectorRegister = 17;
+inline constexpr size_t kVectorRegisterCount = 16;
 
 // The most that decode_instruction reads.
 inline constexpr bool kCanRestartSystemCalls = true;  // See restart_system_call.

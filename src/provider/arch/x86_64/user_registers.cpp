@@ -78,20 +78,21 @@ std::optional<UserRegisters> read_user_registers(pid_t thread_id) {
   return UserRegisters{registers, registers.fs_base};
 }
 
-std::vector<uint64_t> read_vector_registers(pid_t thread_id) {
+std::optional<VectorRegisters> read_vector_registers(pid_t thread_id) {
   user_fpregs_struct registers{};
   iovec buffer{&registers, sizeof(registers)};
   if (ptrace(PTRACE_GETREGSET, thread_id, NT_PRFPREG, &buffer) != 0) return {};
-  std::vector<uint64_t> words(sizeof(registers.xmm_space) / (sizeof(uint64_t)));
+  VectorRegisters words;
+  static_assert(sizeof(words) == sizeof(registers.xmm_space) + sizeof(uint64_t));
   std::memcpy(words.data(), registers.xmm_space, sizeof(registers.xmm_space));
   // The state of AVX, AVX-512, AMX and APX follows the legacy area and the header of XSAVE.
   constexpr size_t kExtendedStateOffset = 576;
-  std::string state(16384, '\0');
+  std::array<char, 16384> state{};
   buffer = {state.data(), state.size()};
-  state.resize(ptrace(PTRACE_GETREGSET, thread_id, NT_X86_XSTATE, &buffer) == 0 ? buffer.iov_len : 0);
-  state.replace(0, kExtendedStateOffset, reinterpret_cast<const char*>(registers.st_space),
-                sizeof(registers.st_space));
-  words.push_back(std::hash<std::string>()(state));
+  const size_t size = ptrace(PTRACE_GETREGSET, thread_id, NT_X86_XSTATE, &buffer) == 0 ? buffer.iov_len : 0;
+  char* const start = state.data() + kExtendedStateOffset - sizeof(registers.st_space);
+  std::memcpy(start, registers.st_space, sizeof(registers.st_space));
+  words.back() = std::hash<std::string_view>()({start, state.data() + std::max(size, kExtendedStateOffset)});
   return words;
 }
 

@@ -321,7 +321,9 @@ Result<bool> SnapshotTaker::copy_stopped_thread() {
   user_registers = result.registers;
   if (result.was_in_user_mode) snapshot.blocked_context.reset();
   snapshot = {thread_id_, arch::convert_registers(result.registers), result.registers.thread_pointer,
-              snapshot.blocked_context, std::move(result.vector_registers)};
+              snapshot.blocked_context};
+  if (const auto& words = result.vector_registers)
+    snapshot.vector_registers.assign(words->begin(), words->end());
   if (!result.was_in_user_mode && !snapshot.blocked_context) record->interrupts.record_stop();
   record->transfers.record_stop(snapshot.blocked_context.has_value());
   copy_thread_memory();

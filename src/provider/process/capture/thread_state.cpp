@@ -20,6 +20,30 @@ bool is_on_tgfs_mount(const Process& process, uint64_t descriptor) {
                                       find_field(*descriptor_info, "mnt_id").value_or(""))) == "fuse.tgfs";
 }
 
+std::optional<ThreadStatus> parse_thread_status(std::string_view text) {
+  // Takes the fields in the order of the file, so that the text is scanned once.
+  std::string_view remainder = text;
+  const auto take_field = [&](std::string_view prefix) {
+    const size_t start = remainder.find(prefix);
+    if (start == std::string_view::npos) return std::string_view();
+    remainder.remove_prefix(start + prefix.size());
+    return remainder.substr(0, remainder.find('\n'));
+  };
+  ThreadStatus status{.has_tgfs_name = text.starts_with("Name:\ttgfs")};
+  const std::string_view state = take_field("\nState:\t");
+  if (state.empty()) return std::nullopt;
+  status.state = state[0];
+  status.tracer_id = static_cast<pid_t>(parse_leading_number(take_field("\nTracerPid:\t")));
+  status.thread_count = parse_leading_number(take_field("\nThreads:\t"));
+  status.pending_signals = parse_leading_number(take_field("\nSigPnd:\t"), 16);
+  status.blocked_signals = parse_leading_number(take_field("\nSigBlk:\t"), 16);
+  status.ignored_signals = parse_leading_number(take_field("\nSigIgn:\t"), 16);
+  status.caught_signals = parse_leading_number(take_field("\nSigCgt:\t"), 16);
+  status.sleep_count = parse_leading_number(take_field("\nvoluntary_ctxt_switches:\t"));
+  status.preemption_count = parse_leading_number(take_field("\nnonvoluntary_ctxt_switches:\t"));
+  return status;
+}
+
 }  // namespace
 
 std::string read_mount_type(const Process& process, uint64_t mount_id) {
@@ -38,27 +62,13 @@ std::string read_mount_type(const Process& process, uint64_t mount_id) {
 Result<ThreadStatus> read_thread_status(const Process& process, pid_t thread_id) {
   const auto text = process.read_thread_file(thread_id, ThreadFile::kStatus);
   if (!text) return forward_error(text);
-  // Takes the fields in the order of the file, so that the text is scanned once.
-  std::string_view remainder = *text;
-  const auto take_field = [&](std::string_view prefix) {
-    const size_t start = remainder.find(prefix);
-    if (start == std::string_view::npos) return std::string_view();
-    remainder.remove_prefix(start + prefix.size());
-    return remainder.substr(0, remainder.find('\n'));
-  };
-  ThreadStatus status{.has_tgfs_name = text->starts_with("Name:\ttgfs")};
-  const std::string_view state = take_field("\nState:\t");
-  if (state.empty()) return make_exited_error();
-  status.state = state[0];
-  status.tracer_id = static_cast<pid_t>(parse_leading_number(take_field("\nTracerPid:\t")));
-  status.thread_count = parse_leading_number(take_field("\nThreads:\t"));
-  status.pending_signals = parse_leading_number(take_field("\nSigPnd:\t"), 16);
-  status.blocked_signals = parse_leading_number(take_field("\nSigBlk:\t"), 16);
-  status.ignored_signals = parse_leading_number(take_field("\nSigIgn:\t"), 16);
-  status.caught_signals = parse_leading_number(take_field("\nSigCgt:\t"), 16);
-  status.sleep_count = parse_leading_number(take_field("\nvoluntary_ctxt_switches:\t"));
-  status.preemption_count = parse_leading_number(take_field("\nnonvoluntary_ctxt_switches:\t"));
-  return status;
+  if (const auto status = parse_thread_status(*text)) return *status;
+  return make_exited_error();
+}
+
+std::optional<ThreadStatus> try_read_thread_status(const Process& process, pid_t thread_id) {
+  std::array<char, size_t{32} << 10U> buffer;  // The file lists all groups of its user.
+  return parse_thread_status(process.read_thread_file(thread_id, ThreadFile::kStatus, buffer));
 }
 
 std::string find_memory_directory(const Process& process) {
@@ -82,21 +92,26 @@ SchedulerCounters read_scheduler_counters(const Process& process, pid_t thread_i
 std::optional<BlockedContext> read_blocked_context(const Process& process, pid_t thread_id,
                                                    Duration polling_time) {
   // The text is `running`, `-1 SP PC`, or `NUMBER ARGUMENT... SP PC`.
-  std::string text;
+  std::array<char, 256> buffer;
+  std::string_view text;
   const TimePoint deadline = Clock::now() + polling_time;
   do {
-    text = process.read_thread_file(thread_id, ThreadFile::kSystemCall).value_or("");
+    text = process.read_thread_file(thread_id, ThreadFile::kSystemCall, buffer);
   } while (text.starts_with('r') && Clock::now() < deadline);
-  const auto fields = split_fields(text, ' ');
-  if (fields.size() < 3) return std::nullopt;
+  std::array<uint64_t, arch::kArgumentRegisters.size() + 3> fields{};
+  size_t field_count = 0;
+  for (; !text.empty() && field_count < fields.size(); ++field_count) {
+    fields[field_count] = parse_leading_number(text, field_count == 0 ? 10 : 16);
+    text.remove_prefix(std::min(text.find(' '), text.size() - 1) + 1);
+  }
+  if (field_count < 3) return std::nullopt;
   BlockedContext context;
-  context.registers[unwind::kStackPointer] = parse_leading_number(fields[fields.size() - 2], 16);
-  context.registers[unwind::kProgramCounter] = parse_leading_number(fields.back(), 16);
-  if (fields.size() == arch::kArgumentRegisters.size() + 3) {
-    context.system_call = parse_leading_number(fields[0]);
-    for (size_t index = 0; index < arch::kArgumentRegisters.size(); ++index) {
-      context.registers[arch::kArgumentRegisters[index]] = parse_leading_number(fields[index + 1], 16);
-    }
+  context.registers[unwind::kStackPointer] = fields[field_count - 2];
+  context.registers[unwind::kProgramCounter] = fields[field_count - 1];
+  if (field_count == fields.size()) {
+    context.system_call = fields[0];
+    for (size_t index = 0; index < arch::kArgumentRegisters.size(); ++index)
+      context.registers[arch::kArgumentRegisters[index]] = fields[index + 1];
   }
   return context;
 }
@@ -115,8 +130,9 @@ std::optional<uint64_t> read_restarted_call(const Process& process, pid_t thread
 }
 
 bool is_in_context(const Process& process, pid_t thread_id, const std::optional<BlockedContext>& context) {
-  return context ? read_blocked_context(process, thread_id) == context
-                 : process.read_thread_file(thread_id, ThreadFile::kSystemCall).value_or("").starts_with('r');
+  if (context) return read_blocked_context(process, thread_id) == context;
+  std::array<char, 256> buffer;
+  return process.read_thread_file(thread_id, ThreadFile::kSystemCall, buffer).starts_with('r');
 }
 
 Status check_not_waiting_for_mount(const Process& process, const std::optional<BlockedContext>& context) {

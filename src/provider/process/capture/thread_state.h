@@ -25,6 +25,8 @@ struct ThreadStatus {
 };
 
 Result<ThreadStatus> read_thread_status(const Process& process, pid_t thread_id);
+// Takes no mutex and allocates no memory. Nor do read_blocked_context and is_in_context.
+std::optional<ThreadStatus> try_read_thread_status(const Process& process, pid_t thread_id);
 
 // Returns the prefix of the process's files that describe its memory: an empty string, or `task/TID/` once
 // the main thread has exited.

@@ -37,7 +37,7 @@ constexpr Duration kStopTimeout = 5s;
 // For a thread whose signal is no longer pending. It is about to stop, unless it has accepted the signal.
 constexpr Duration kDeliveryTimeout = 500ms;
 constexpr std::chrono::nanoseconds kPollInterval = 5ms;
-// The tracer shares the locks of the node server, so it blocks if that is paused while it holds one.
+// The tracer shares a HelperMutex with the node server, so it blocks if that is paused while it holds it.
 constexpr timeval kStallCheckInterval{.tv_usec = 200'000};
 
 ThreadPool& get_tracers() {
@@ -52,7 +52,8 @@ TGFS_UNINSTRUMENTED void cancel_seizure(int /*signal_number*/, siginfo_t* /*info
 
 // PTRACE_SEIZE waits for an execve of the process, which may wait for a hung file system, or for this tracer
 // to collect the threads that it has killed. `timer` ends that wait of the calling thread with EINTR.
-bool start_seizure_timer(pid_t thread_id, timer_t& timer) {
+// Before glibc 2.34, its timer_create allocates memory.
+bool start_seizure_timer(pid_t thread_id, int& timer) {
   struct sigaction action {};
   action.sa_flags = SA_SIGINFO | SA_RESTART;
   action.sa_sigaction = cancel_seizure;
@@ -62,12 +63,13 @@ bool start_seizure_timer(pid_t thread_id, timer_t& timer) {
   sigaddset(&signals, SIGURG);
   return set_immediate_handler(SIGURG, &action, nullptr) == 0 &&
          pthread_sigmask(SIG_UNBLOCK, &signals, nullptr) == 0 &&
-         timer_create(CLOCK_MONOTONIC, &event, &timer) == 0 && timer_settime(timer, 0, &period, nullptr) == 0;
+         syscall(SYS_timer_create, CLOCK_MONOTONIC, &event, &timer) == 0 &&
+         syscall(SYS_timer_settime, timer, 0, &period, nullptr) == 0;
 }
 
 }  // namespace
 
-// One thread of a round. The methods are for its tracer.
+// One thread of a round. The methods are for its tracer, and so neither allocate nor free memory.
 class Tracee : private StopRequest {
  public:
   explicit Tracee(StopRequest request) : StopRequest(std::move(request)) {}
@@ -119,16 +121,19 @@ class Tracee : private StopRequest {
       if (const auto registers = arch::read_user_registers(thread_id))
         arch::restart_system_call(thread_id, *registers);
     } else if (state != State::kStopped) {
+      may_have_mark_ = true;
       process->lock_wakeup_mark(thread_id, /*is_marked=*/true);
-      has_forced_mark_ = true;
     }
     syscall(SYS_ptrace, PTRACE_DETACH, thread_id, nullptr,
             is_event || is_from_timer ? 0L : int64_t{info.si_signo});
   }
 
-  // Records the mark of a group stop that force_detach has ended before poll_stop saw it.
-  void record_forced_mark() const {
-    if (has_forced_mark_) process->set_wakeup_mark(thread_id, /*is_marked=*/true);
+  // These two are for the tracer's parent thread, before the tracer's start and after its exit.
+  void prepare_trace() const { register_tracer(thread_id); }
+  void finish_trace() {
+    unregister_tracer(thread_id);
+    close_timer();
+    if (may_have_mark_) process->adopt_wakeup_mark(thread_id);
   }
 
   std::atomic<bool> was_detached = false;  // By force_detach, so the thread runs even in kStopped.
@@ -163,7 +168,8 @@ class Tracee : private StopRequest {
       waitid(P_PID, thread_id, &info, WSTOPPED | WNOHANG | __WALL);  // Suppresses it if the tracer dies.
       result.was_in_user_mode = true;
     }
-    timer.reset();
+    close_timer();
+    if (is_group_stop || expected_context) may_have_mark_ = true;
     record_trace_stop(*process, thread_id, is_group_stop);
     if (!is_group_stop) arch::restart_system_call(thread_id, *registers);
     if (event == PTRACE_EVENT_STOP && !is_group_stop) repeat_shortened_read(*registers);
@@ -182,16 +188,16 @@ class Tracee : private StopRequest {
     const auto get_argument = [&](size_t index) {
       return values[arch::kArgumentRegisters[index]].value_or(0);
     };
+    const auto path = format_short_path("task/{}/fd/{}", thread_id, static_cast<uint32_t>(get_argument(0)));
+    std::array<char, 32> link;
     if (static_cast<uint64_t>(call->result) < get_argument(call->number == SYS_read ? 2 : 1) &&
-        (call->number == SYS_getrandom ||
-         is_memory_device(process->read_link(
-             fmt::format("task/{}/fd/{}", thread_id, static_cast<uint32_t>(get_argument(0)))))))
+        (call->number == SYS_getrandom || is_memory_device(process->read_link(path.data(), link))))
       arch::repeat_system_call(thread_id);
   }
 
   // Gives up on a thread that has gone to sleep: waking it is what the timer avoids.
   void check_progress() {
-    const auto status = read_thread_status(*process, thread_id);
+    const auto status = try_read_thread_status(*process, thread_id);
     if (!status || status->has_exited()) return abandon();
     const uint64_t signal = timer ? get_signal_bit(signal_number) : 0;
     // The thread has blocked the signal since it was chosen, and stops as soon as it unblocks it.
@@ -210,10 +216,18 @@ class Tracee : private StopRequest {
     deadline_ = std::min(deadline_, Clock::now() + (timer->can_sample() ? kStopTimeout : kPollInterval));
   }
 
+  void close_timer() {
+    if (!timer) return;
+    UserModeTimer* const released = timer.release();
+    std::atomic_signal_fence(std::memory_order_seq_cst);  // SIGKILL must not leave it with two owners.
+    closed_timer_.reset(released);
+    released->close_event();
+  }
+
   // PTRACE_DETACH needs a stop, but the exit of the tracer detaches in any state, and wakes no sleeping
   // thread.
   void abandon() {
-    timer.reset();
+    close_timer();
     state = State::kEnding;
   }
 
@@ -227,7 +241,8 @@ class Tracee : private StopRequest {
   // interrupted system call or suppress the timer's signal.
   TimePoint deadline_ = kNever;
   int intercepted_signal_ = 0;
-  std::atomic<bool> has_forced_mark_ = false;
+  std::unique_ptr<UserModeTimer> closed_timer_;
+  std::atomic<bool> may_have_mark_ = false;
 };
 
 // The threads that one tracer stops together.
@@ -270,10 +285,11 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
 
   void run_tracer() {
     [[maybe_unused]] thread_local const int name_result = prctl(PR_SET_NAME, kTracerThreadName);
+    std::ranges::for_each(tracees_, &Tracee::prepare_trace);
     if (const int error_code = run_in_helper_process([this] { trace_threads(); }, SIGKILL)) {
       for (Tracee& tracee : tracees_) tracee.fail(error_code);
     }
-    std::ranges::for_each(tracees_, &Tracee::record_forced_mark);
+    std::ranges::for_each(tracees_, &Tracee::finish_trace);
     has_tracer_exited = true;
     end_polling_rounds();
   }
@@ -302,10 +318,10 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
     tracer_id_ = gettid();
     start_stall_timer();
     // No thread is stopped yet while a seizure waits.
-    if (timer_t timer{}; start_seizure_timer(tracer_id_, timer)) {
+    if (int timer = 0; start_seizure_timer(tracer_id_, timer)) {
       for (const Tracee* previous = &tracees_.front(); Tracee & tracee : tracees_)
         tracee.seize(*std::exchange(previous, &tracee));
-      timer_delete(timer);
+      syscall(SYS_timer_delete, timer);
     } else {
       for (Tracee& tracee : tracees_) tracee.fail(errno);
     }

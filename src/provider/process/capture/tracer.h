@@ -24,7 +24,7 @@ struct StopRequest {
 struct StopResult {
   int error_code = 0;  // Of PTRACE_SEIZE. EINTR if it has waited too long for an execve of the process.
   arch::UserRegisters registers{};
-  std::vector<uint64_t> vector_registers;
+  std::optional<arch::VectorRegisters> vector_registers;
   bool was_in_user_mode = false;  // The timer has stopped the thread.
 };
 

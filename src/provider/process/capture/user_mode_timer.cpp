@@ -53,8 +53,10 @@ UserModeTimer::UserModeTimer(FileDescriptor event) : event_(std::move(event)) {
   if (mapping != MAP_FAILED) ring_ = static_cast<perf_event_mmap_page*>(mapping);
 }
 
-UserModeTimer::~UserModeTimer() {
-  if (ring_ != nullptr) munmap(ring_, get_mapping_size());
+// SIGKILL can end a tracer at the return of either call, and its parent then calls this again.
+void UserModeTimer::close_event() {
+  if (ring_ != nullptr) munmap(std::exchange(ring_, nullptr), get_mapping_size());
+  if (event_) close(event_.release());
 }
 
 bool UserModeTimer::arm(int signal_number) {

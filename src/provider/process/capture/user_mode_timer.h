@@ -29,8 +29,10 @@ class UserModeTimer {
 
   explicit UserModeTimer(FileDescriptor event);
   UserModeTimer(const UserModeTimer&) = delete;
-  ~UserModeTimer();
+  ~UserModeTimer() { close_event(); }
 
+  // Does not call the allocator. No other method may follow.
+  void close_event();
   // False if the user has no lockable memory left for samples.
   bool can_sample() const { return ring_ != nullptr; }
   // Sends no signal if `signal_number` is 0. May be called once.
