@@ -108,6 +108,8 @@ std::optional<FinishedCall> find_finished_call(const UserRegisters& registers) {
   constexpr uint64_t kLongModeCodeSegment = 0x33;
   if (registers.general.cs != kLongModeCodeSegment || static_cast<int64_t>(registers.general.orig_rax) < 0)
     return std::nullopt;
+  // The kernel has prepared a restart, and the thread has stopped again before its return to user mode.
+  if (registers.general.rax == registers.general.orig_rax) return std::nullopt;
   return FinishedCall{registers.general.orig_rax, static_cast<int64_t>(registers.general.rax)};
 }
 
