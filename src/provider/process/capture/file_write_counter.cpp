@@ -36,7 +36,7 @@ bool is_regular_file(const Process& process, const std::string& name) {
 IoCounters FileWriteCounter::read_counters(const Process& process, pid_t thread_id) {
   const std::lock_guard lock(mutex_);
   IoCounters counters = read_io_counters(process, thread_id);
-  if (counters.written_byte_count - update_byte_count_ > PIPE_BUF) {
+  if (counters.written_byte_count - update_byte_count_ > kTerminalChunkBytes) {
     const Growth growth = update_offsets(process);
     const IoCounters later = read_io_counters(process, thread_id);
     const int64_t max_count =

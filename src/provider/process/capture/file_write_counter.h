@@ -8,6 +8,9 @@
 
 namespace tgfs::process {
 
+// A pending signal ends a write to a terminal after each part of this size.
+inline constexpr int64_t kTerminalChunkBytes = 2048;
+
 // From /proc/PID/task/TID/io.
 struct IoCounters {
   int64_t read_byte_count = 0;

@@ -1,13 +1,16 @@
 #include "provider/process/capture/stop_trigger.h"
 
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
 #include <bit>
 #include <climits>
 #include <csignal>
+#include <functional>
 
 #include "provider/process/capture/stop_hazards.h"
+#include "provider/process/evidence/sockets.h"
 
 namespace tgfs::process {
 namespace {
@@ -29,6 +32,8 @@ constexpr Duration kMinCpuTimeWithoutTransfer = 20ms;
 // Of a pipe, and of the buffers of stdio and Python.
 constexpr int64_t kPipeCapacity = 64 << 10;
 constexpr int64_t kStreamBufferCapacity = 8 << 10;
+// Every MPI rank has a TCP connection to its launcher.
+constexpr int64_t kMaxLauncherTrafficBytes = 1 << 20;
 
 // A process that has reaped a child within this time is expected to reap those that are as young.
 constexpr Duration kChildExitInterval = 2s;
@@ -43,6 +48,14 @@ bool has_descriptor(const Process& process, absl::FunctionRef<bool(int, std::str
 bool is_blocking(const Process& process, int descriptor) {
   const std::string info = process.read_file(fmt::format("fdinfo/{}", descriptor)).value_or("");
   return (parse_leading_number(find_field(info, "flags").value_or(""), 8) & O_NONBLOCK) == 0;
+}
+
+bool is_active_terminal(const Process& process, int descriptor, std::string_view target) {
+  constexpr time_t kMaxAgeSeconds = 9;  // Linux updates a terminal's modification time in steps of 8 s.
+  struct stat status {};
+  return (target.starts_with("/dev/pts/") || target.starts_with("/dev/tty")) &&
+         fstatat(process.get_directory(), fmt::format("fd/{}", descriptor).c_str(), &status, 0) == 0 &&
+         time(nullptr) - status.st_mtime <= kMaxAgeSeconds && is_blocking(process, descriptor);
 }
 
 // Returns nothing if the process can make calls that /proc/PID/io and a SocketMonitor both miss.
@@ -122,7 +135,25 @@ bool TransferHistory::has_transferred_without_sleep(const Process& process, pid_
   };
   if (read_count > PIPE_BUF && has_descriptor(process, is_device)) has_new_transfer_ = true;
   if (written_count > PIPE_BUF && has_descriptor(process, is_blocking_channel)) has_new_transfer_ = true;
+  // A thread that also reads much is exchanging messages through a socket.
+  if (written_count > kTerminalChunkBytes * std::max<int64_t>(call_count, 1) &&
+      read_count < written_count / 2 &&
+      has_descriptor(process, std::bind_front(is_active_terminal, std::cref(process))) &&
+      !uses_tcp(process, counters.channel_byte_count))
+    has_new_transfer_ = true;
   return has_new_transfer_;
+}
+
+bool TransferHistory::uses_tcp(const Process& process, int64_t channel_byte_count) {
+  if (Clock::now() < tcp_check_time_.load() + kTransferInterval || uses_tcp_) return uses_tcp_;
+  SocketTable sockets = read_socket_table();
+  int64_t byte_count = 0;
+  uses_tcp_ = has_descriptor(process, [&](int /*descriptor*/, std::string_view target) {
+    byte_count += static_cast<int64_t>(sockets[std::string(target)].byte_count);
+    return byte_count >= std::min(channel_byte_count / 2, kMaxLauncherTrafficBytes);
+  });
+  tcp_check_time_ = Clock::now();
+  return uses_tcp_;
 }
 
 void TransferHistory::record_blocked_call(const BlockedContext& context) {

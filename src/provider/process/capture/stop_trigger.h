@@ -33,6 +33,9 @@ class TransferHistory {
   void record_stop(bool was_sleeping);
 
  private:
+  // Whether the process's TCP connections can account for the thread's `channel_byte_count`.
+  bool uses_tcp(const Process& process, int64_t channel_byte_count);
+
   std::mutex mutex_;
   uint64_t sleep_count_ = 0;
   FileWriteCounter file_writes_;
@@ -46,6 +49,8 @@ class TransferHistory {
   std::atomic<int64_t> last_written_count_ = 0;
   std::atomic<int64_t> last_write_call_count_ = 0;
   std::atomic<bool> has_new_transfer_ = false;
+  std::atomic<bool> uses_tcp_ = false;
+  std::atomic<TimePoint> tcp_check_time_;
   TimePoint observation_time_;
   TimePoint interrupt_time_;
 };
