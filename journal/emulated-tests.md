@@ -81,3 +81,19 @@ It took 39 minutes and 594 core-minutes on a loaded host of 32 cores. 1,213 test
 | `lost_wakeup` was `undetermined`. | khugepaged populated untouched memory, and its zeros had another digest. A log of the changed blocks showed only zeros, with and without a forced scan. The first guess, a sample inside libevent's lock, was wrong. | Zeros equal untouched memory. |
 | `tested_request` below Python was `undetermined`. | Not reproduced in over ten diagnoses. It ended as early as `lost_wakeup` did, so the cause may be the same. | None of its own. |
 | The diagnosis of `read_beside_heartbeat` took over 120 s. | By reading: it awaited a proof that can't change the verdict without breakpoints, for up to 50 slow samples. Two repetitions took 18 and 21 samples, but did not time out. | No such proof is awaited. It takes 10 samples. |
+
+## A kernel panic
+
+On fefe657, Debian's arm64 kernel panicked once in `EndsNoCallOfRunningThread`: `list_add corruption` in `event_sched_in`, below
+`__perf_event_enable`. A perf context had stayed on a processor's list, as it would if the scheduler skipped its hook for perf.
+Linux patches that hook in at the first event.
+
+| experiment, on that machine | result |
+| --- | --- |
+| Without tgfs, one thread patches a branch and flushes the instruction cache, while another executes it. | QEMU 7.2 ran the old instruction in the patching thread after 208 of 180,072 rounds. |
+| Without tgfs, and with one event held open, 12,245 timer events as tgfs uses them, on 4,205 exiting processes | No warning of the kernel |
+| 600 toggles of `kernel.sched_schedstats` | No stale branch |
+| The test, twice more | Passed |
+
+So the likely cause is the emulator's lost patch, as in the freeze of x86-64. The panic itself was not reproduced. Every machine now
+holds one event open.

@@ -1,7 +1,7 @@
 """Keeps one disabled perf event open in a child process.
 
-Linux patches its scheduler when the first event opens and when the last one closes. That can freeze
-an x86-64 machine under QEMU 7.2: see journal/emulated-tests.md.
+Linux patches its scheduler when the first event opens and when the last one closes. That can crash
+a machine under QEMU 7.2: see journal/emulated-tests.md.
 """
 
 import ctypes
@@ -9,7 +9,7 @@ import os
 import signal
 import struct
 
-PERF_EVENT_OPEN = 298
+PERF_EVENT_OPEN = {"x86_64": 298, "aarch64": 241}[os.uname().machine]
 TYPE_SOFTWARE, ATTRIBUTES_SIZE, CPU_CLOCK, DISABLED = 1, 64, 0, 1
 
 attributes = struct.pack("IIQ24xQ16x", TYPE_SOFTWARE, ATTRIBUTES_SIZE, CPU_CLOCK, DISABLED)
