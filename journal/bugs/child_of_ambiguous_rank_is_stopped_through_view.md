@@ -7,6 +7,7 @@ reaches that child.
 
 **Cause.** On these paths, a node reports a claim only for a file that it has found.
 
-**Fix.** None was tried. The directory of a view does not know its rank.
+**Fix.** A view's directory knows the ranks of its sources. A node reports each rank through which an open or a named group's
+lookup leads, whether or not it finds the file.
 
 **Test.** `tests/cases/selection/child_of_ambiguous_rank_is_stopped_through_view.sh`.

@@ -176,6 +176,10 @@ void MembershipBuilder::add_record(const OpenSpan& span, const OpenRecord& recor
   append_span_runs(claimed_ranks_, claiming_nodes_, span, record.claimed_ranks);
   for (uint32_t offset = 0; offset < span.node_count && !record.implied_ranks.empty(); ++offset)
     implied_ranks_[span.first_node + offset].insert(record.implied_ranks.begin(), record.implied_ranks.end());
+  for (const QualifiedRank& rank : record.visited_ranks) {
+    for (uint32_t offset = 0; offset < span.node_count; ++offset)
+      visited_ranks_.emplace(span.first_node + offset, rank);
+  }
   for (const Absence& absence : record.undecided) add_cause(undecided_, span, absence);
   for (const Absence& absence : record.absent_ranks) {
     Causes& causes = absence.cause.code == ENOTUNIQ ? undecided_ : absent_ranks_;
@@ -403,9 +407,10 @@ void MembershipBuilder::remove_ranks_claimed_by(const RangeSet& missing_nodes, c
 
 void MembershipBuilder::remove_ambiguous_implied_ranks(const Roster& roster, const RangeSet& missing_nodes,
                                                        Membership& membership) {
-  if (implied_ranks_.empty()) return;
+  if (implied_ranks_.empty() && visited_ranks_.empty()) return;
   const MemberTable& table = membership.table;
   RankClaims claims;
+  for (const auto& [node, rank] : visited_ranks_) claims.add_claim(rank, node, {});
   for (const auto& [node, ranks] : implied_ranks_) {
     for (const auto& [name, rank] : ranks) claims.add_claim(rank, node, {});
     if (!membership.nodes.contains(node)) continue;
@@ -416,6 +421,9 @@ void MembershipBuilder::remove_ambiguous_implied_ranks(const Roster& roster, con
   }
   const RankConflict conflict =
       claims.find_conflict(history_, roster.get_nodes() - missing_nodes, missing_nodes);
+  // The open of a named group's file asks only the members for their claims.
+  if (!excluded_.empty() || !undecided_.empty() || !missing_nodes.empty())
+    membership.ambiguous_ranks = conflict.nodes_by_rank;
   if (conflict.indexes.empty()) return;
   undecided_[conflict.cause] = {table.names.select_runs(conflict.indexes), conflict.nodes};
   membership = select_indexes(membership, RangeSet::from_range(0, table.names.size()) - conflict.indexes);

@@ -96,6 +96,7 @@ class MembershipBuilder {
   std::vector<NameRun> claimed_ranks_;  // See OpenRecord.
   std::vector<NodeId> claiming_nodes_;  // One for each element of `claimed_ranks_`.
   std::map<NodeId, std::map<std::string, QualifiedRank>> implied_ranks_;  // See OpenRecord.
+  std::set<std::pair<NodeId, QualifiedRank>> visited_ranks_;
   Causes undecided_;
   Causes absent_ranks_;
   Causes unidentified_ranks_;

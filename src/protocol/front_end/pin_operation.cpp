@@ -60,6 +60,7 @@ Status add_pin_records(std::string_view state, const Membership& membership, Pin
       PinRecord record;
       reader.read(record);
       files.write_access = std::max(files.write_access, record.write_access);
+      for (const QualifiedRank& rank : record.visited_ranks) claims.add_claim(rank, record.node, {});
       if (record.implied_ranks.empty() || !membership.nodes.contains(record.node)) continue;
       const Range indexes = membership.table.get_indexes({record.node, record.node + 1});
       for (const auto& [position, rank] : record.implied_ranks) {
@@ -132,6 +133,8 @@ void start_pin(Coordinator& coordinator, const PinParameters& parameters, Callba
   const auto files = std::make_shared<PinnedFiles>(PinnedFiles{coordinator.begin_operation()});
   coordinator.add_group(files->group);
   const auto claims = std::make_shared<RankClaims>();
+  for (const auto& entry : parameters.membership->ambiguous_ranks)
+    entry.second.for_each([&](uint64_t node) { claims->add_claim(entry.first, node, {}); });
   auto add_state = [membership = parameters.membership, files, claims](std::string_view state) {
     return add_pin_records(state, *membership, *files, *claims);
   };

@@ -26,6 +26,8 @@ RankConflict RankClaims::find_conflict(JobHistory& history, const RangeSet& answ
     if (job != nullptr && job->ambiguous_ranks.contains(qualified_rank.rank))
       nodes |= job->claiming_nodes & missing_nodes;
     if (nodes.size() == 1) continue;
+    conflict.nodes_by_rank[qualified_rank] = nodes;
+    if (claims.indexes.empty()) continue;
     conflict.indexes |= claims.indexes;
     conflict.nodes |= nodes;
   }

@@ -10,6 +10,7 @@ struct RankConflict {
   RangeSet indexes;  // Of the members.
   RangeSet nodes;
   Error cause{ENOTUNIQ, "ambiguous: more than one node has claimed the rank"};
+  std::map<QualifiedRank, RangeSet> nodes_by_rank;  // Also of the ambiguous ranks that have no index.
 };
 
 class RankClaims {

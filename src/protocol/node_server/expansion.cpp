@@ -60,9 +60,12 @@ class PathWalker {
   Result<Expansion> expand_roots(std::span<const EntryPointer> roots) && {
     expansion_.memory = std::make_shared<MemoryReservation>(tree_.budget, options_.memory_use);
     for (const EntryPointer& root : roots) {
-      if (const Status status = visit_entry(root, root, 0); !status) return forward_error(status);
+      Status status = visit_entry(root, root, 0);
+      if (!status && is_visited_rank_ambiguous(status.error())) status = add_failed_lookup(status.error());
+      if (!status) return forward_error(status);
     }
-    if (expansion_.record.members.empty() && !expansion_.record.undecided.empty())
+    if (expansion_.record.members.empty() && !expansion_.record.undecided.empty() &&
+        !is_visited_rank_ambiguous(expansion_.record.undecided.front().cause))
       return tl::unexpected(expansion_.record.undecided.front().cause);
     if (!std::ranges::all_of(expansion_.matches, &Entry::is_shareable) ||
         !std::ranges::all_of(expansion_.predicate_files, &Entry::is_shareable)) {
@@ -72,10 +75,21 @@ class PathWalker {
   }
 
  private:
+  // Such an `error` must not fail the node, whose claim makes the rank ambiguous on the other nodes too.
+  bool is_visited_rank_ambiguous(const Error& error) const {
+    return error.code == ENOTUNIQ && !expansion_.record.visited_ranks.empty();
+  }
+
+  Status add_visited_ranks(Entry& directory) {
+    if (!is_merged_ || is_exclusive_ || !options_.mode) return {};
+    return directory.append_source_ranks(expansion_.record.visited_ranks, blocking_);
+  }
+
   // Only a selector recurses, so the stack does not grow with the number of literal components.
   Status visit_entry(EntryPointer entry, EntryPointer parent, size_t depth) {
     for (; depth < path_.components.size() && !is_file(*entry); ++depth) {
       const PathComponent& component = path_.components[depth];
+      if (Status status = add_visited_ranks(*entry); !status) return status;
       const auto job = find_job(*entry, depth);
       if (!job) return ignore_absence(job.error());
       if (component.is_selector) return visit_selected(entry, *job, depth);
@@ -111,6 +125,9 @@ class PathWalker {
   Status visit_file(const EntryPointer& entry, Entry& parent, size_t depth) {
     const PathComponent& component = path_.components[depth];
     if (!is_merged_ || depth + 1 != path_.components.size()) return {};
+    // A read that names a node may show that node's claimant of an ambiguous rank.
+    if (options_.mode == OpenMode::kRead && !component.matches_name(tree_.node_name))
+      expansion_.record.visited_ranks.clear();
     if (!component.is_selector)
       return component.text == tree_.node_name ? add_node_match(entry, parent) : Status{};
     expansion_.record.scopes.push_back({selector_index_, prefix_});
@@ -146,9 +163,10 @@ class PathWalker {
   // conflict. A claim also cancels the reports of `add_missing_rank`.
   void add_claim(size_t depth, const std::string& prefix) {
     const bool is_literal_rank = selector_index_ > 0 && !path_.components[depth].is_selector;
+    const bool is_write = options_.mode == OpenMode::kWrite || options_.mode == OpenMode::kCreate;
     if (is_merged_ && (is_literal_rank || (depth + 2 < path_.components.size() &&
                                            (path_.components[depth + 1].matches_name("children") ||
-                                            path_.components.back().is_selector))))
+                                            path_.components.back().is_selector || is_write))))
       append_name(expansion_.record.claimed_ranks, '/' + prefix);
   }
 
@@ -235,6 +253,7 @@ class PathWalker {
     prefix_.append(name).push_back('/');
     ++selector_index_;
     Status status = visit();
+    if (!status && is_visited_rank_ambiguous(status.error())) status = add_failed_lookup(status.error());
     --selector_index_;
     prefix_.resize(previous_size);
     return status;
@@ -257,6 +276,7 @@ class PathWalker {
       return is_file(*entry) ? make_error(ENOTDIR, "'{}' is not a directory", format_components(path_))
                              : make_error(EISDIR, "'{}' is a directory", format_components(path_));
     }
+    if (Status status = add_visited_ranks(*entry); !status) return status;
     constexpr size_t kMatchesPerReservation = 32;
     if (expansion_.matches.size() % kMatchesPerReservation == 0) {
       const uint64_t match_bytes = entry->get_size() ? kBytesPerRealFile : kBytesPerMatch;

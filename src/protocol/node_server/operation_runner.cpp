@@ -251,9 +251,9 @@ void OperationRunner::run_operation(const OperationContext& context, PinOperatio
         group->second.members =
             attach_reservation(std::make_shared<Members>(calls->get_files(results)), memory);
         resources_.handler.finish_operation(
-            context,
-            NodeResult{.failures = collect_failures(context.node, results, /*is_write=*/false),
-                       .state = encode_value(calls->describe_files(context.node, *group->second.members))});
+            context, NodeResult{.failures = collect_failures(context.node, results, /*is_write=*/false),
+                                .state = encode_value(
+                                    calls->describe_files(context.node, *group->second.members, results))});
       });
 }
 

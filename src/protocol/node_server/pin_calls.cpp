@@ -35,7 +35,8 @@ PinCalls::PinCalls(std::shared_ptr<const Entries> members, PinOperation operatio
     : members_(std::move(members)),
       operation_(std::move(operation)),
       path_text_(absl::StrJoin(operation_.files.relative_path, "/")),
-      files_(members_->size()) {}
+      files_(members_->size()),
+      visited_ranks_(members_->size()) {}
 
 // Lookups of one path run in order, so a hung mount holds one thread for each member, and delays no other
 // path.
@@ -49,7 +50,12 @@ Result<Bytes> PinCalls::run_call(size_t index, Blocking blocking) {
   const std::vector<std::string>& names = operation_.files.relative_path;
   Result<EntryPointer> file = (*members_)[index];
   if (operation_.checks_exits && (*file)->has_exited()) return make_exited_error();
+  const bool is_member_in_rank = (*file)->get_qualified_rank() != nullptr;
   for (const std::string& name : names) {
+    if (const QualifiedRank* rank = (*file)->get_qualified_rank(); rank != nullptr && !is_member_in_rank)
+      visited_ranks_[index].push_back(*rank);
+    if (const Status status = (*file)->append_source_ranks(visited_ranks_[index], blocking); !status)
+      return forward_error(status);
     const bool may_create = operation_.mode == OpenMode::kCreate && &name == &names.back();
     file = may_create ? (*file)->prepare_child(name, blocking) : (*file)->find_child(name, blocking);
     if (!file) return forward_error(file);
@@ -67,12 +73,16 @@ PinCalls::Entries PinCalls::get_files(const CallScheduler::Results& results) con
   return files;
 }
 
-PinRecord PinCalls::describe_files(NodeId node, const Entries& files) const {
+PinRecord PinCalls::describe_files(NodeId node, const Entries& files,
+                                   const CallScheduler::Results& results) const {
   PinRecord record{node, get_write_access(files)};
   for (uint32_t index = 0; index < files.size(); ++index) {
     const QualifiedRank* rank = files[index]->get_qualified_rank();
     if (rank != nullptr && (*members_)[index]->get_qualified_rank() == nullptr)
       record.implied_ranks.emplace_back(index, *rank);
+    // After another error, such as a timeout, the call may still be running.
+    if (!results[index] && results[index].error().code == ENOENT)
+      std::ranges::copy(visited_ranks_[index], std::back_inserter(record.visited_ranks));
   }
   return record;
 }

@@ -21,13 +21,15 @@ class PinCalls final : public CallBatch {
   // Returns one entry for each member. That of a failed lookup returns its error from every call.
   Entries get_files(const CallScheduler::Results& results) const;
   // `files` are from get_files.
-  PinRecord describe_files(NodeId node, const Entries& files) const;
+  PinRecord describe_files(NodeId node, const Entries& files, const CallScheduler::Results& results) const;
 
  private:
   std::shared_ptr<const Entries> members_;
   PinOperation operation_;
   std::string path_text_;
   Entries files_;  // An element is written by its call, and read only after that call has succeeded.
+  std::vector<std::vector<QualifiedRank>>
+      visited_ranks_;  // An element is read only after its call has ended.
 };
 
 }  // namespace tgfs

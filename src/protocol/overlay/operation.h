@@ -148,13 +148,16 @@ struct OpenRecord {
   // By name, the matches of a merged path that belong to a rank which no component names, as in a view of one
   // rank.
   std::vector<std::pair<std::string, QualifiedRank>> implied_ranks;
+  // The ranks of that kind through which the path leads, with or without a match.
+  std::vector<QualifiedRank> visited_ranks;
 
   // These two are the node's part of a JobSurvey. Indexes, unlike names, let the records of many nodes be
   // equal.
   std::vector<std::string> job_names;
   std::optional<RangeSet> stopped_indexes;
   TGFS_FIELDS(write_access, is_exclusive, members, excluded, undecided, absent_ranks, scopes,
-              resolved_job_name, rank_depth, claimed_ranks, implied_ranks, job_names, stopped_indexes)
+              resolved_job_name, rank_depth, claimed_ranks, implied_ranks, visited_ranks, job_names,
+              stopped_indexes)
 };
 
 // The files of a read or write. A node's argument, if any, is a RangeSet that selects among its members.
@@ -174,8 +177,9 @@ struct PinRecord {
   WriteAccess write_access = WriteAccess::kNone;
   // By index, the files that belong to a rank although their member does not.
   std::vector<std::pair<uint32_t, QualifiedRank>> implied_ranks;
+  std::vector<QualifiedRank> visited_ranks;  // The ranks of that kind that lack the file.
 
-  TGFS_FIELDS(node, write_access, implied_ranks)
+  TGFS_FIELDS(node, write_access, implied_ranks, visited_ranks)
 };
 
 // State: concatenated PinRecord values. A node keeps the files that it finds as the

@@ -39,6 +39,18 @@ class SubtreeDirectory final : public Directory {
   Result<std::optional<JobRanks>> describe_job(Blocking blocking) override {
     return find_target(blocking).and_then([&](const auto& target) { return target->describe_job(blocking); });
   }
+  Status append_source_ranks(std::vector<QualifiedRank>& ranks, Blocking blocking) override {
+    const auto rank = path_.size() > 2 && path_[0] == "jobs" ? parse_numeric_name(path_[2]) : std::nullopt;
+    if (!rank) return {};
+    const auto directory = find_descendant(tree_, std::span(path_).first(2), blocking);
+    const auto job = directory.and_then([&](const auto& entry) { return entry->describe_job(blocking); });
+    // A lookup in this directory reports any other error.
+    if (!job || !*job) return !job && job.error().code == EWOULDBLOCK ? forward_error(job) : Status{};
+    if (const auto child = (*directory)->find_child(path_[2], blocking);
+        child || child.error().code == ENOTUNIQ)
+      ranks.push_back({(*job)->name, *rank});
+    return {};
+  }
 
  private:
   Result<EntryPointer> find_target(Blocking blocking) const {
@@ -59,6 +71,9 @@ class PrunedDirectory final : public Entry {
 
   Attributes get_attributes() const override { return tree_->get_attributes(); }
   const QualifiedRank* get_qualified_rank() const override { return tree_->get_qualified_rank(); }
+  Status append_source_ranks(std::vector<QualifiedRank>& ranks, Blocking blocking) override {
+    return tree_->append_source_ranks(ranks, blocking);
+  }
   Result<std::optional<JobRanks>> describe_job(Blocking blocking) override {
     auto job = tree_->describe_job(blocking);
     if (!job || !*job || pattern_.size() > 1) return job;
@@ -107,6 +122,13 @@ class MergedDirectory final : public Entry {
   Attributes get_attributes() const override {
     const auto is_writable = [](const EntryPointer& tree) { return tree->get_attributes().is_writable; };
     return {FileType::kDirectory, std::ranges::any_of(trees_, is_writable)};
+  }
+
+  Status append_source_ranks(std::vector<QualifiedRank>& ranks, Blocking blocking) override {
+    for (const EntryPointer& tree : trees_) {
+      if (Status status = tree->append_source_ranks(ranks, blocking); !status) return status;
+    }
+    return {};
   }
 
   Result<std::optional<JobRanks>> describe_job(Blocking blocking) override {

@@ -87,6 +87,11 @@ class Entry {
   virtual EntryPointer get_process_directory() const { return nullptr; }
   // Returns the rank of a real job in whose directory this entry was found, or null.
   virtual const QualifiedRank* get_qualified_rank() const { return nullptr; }
+  // For a directory of a view: appends each rank that this node claims, also ambiguously, and in whose
+  // directory a source's path lies. That path need not exist.
+  virtual Status append_source_ranks(std::vector<QualifiedRank>& /*ranks*/, Blocking /*blocking*/) {
+    return {};
+  }
 
   virtual Result<Bytes> read(const ByteRange& range, Blocking blocking);
   // As read, but content that needs answers about files gets them from the session. See file_query.h.

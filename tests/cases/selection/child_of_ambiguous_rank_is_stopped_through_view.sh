@@ -2,7 +2,6 @@
 # Processes on n1 and n2 claim rank 0, and only the first has a child. No `stop` reaches that child, also not through a view of
 # the rank or a named group of the job. With trigger=0 only the path below `jobs/` is written.
 # user: root
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 start_hosts n1 n2

@@ -2,7 +2,6 @@
 # Processes on n1 and n2 claim rank 0. A named group selects a view of that rank with a `where` that only one satisfies.
 # Its `stop` reaches neither. With trigger=0 the group selects the rank below `jobs/`.
 # user: root
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 start_hosts n1 n2
