@@ -98,6 +98,17 @@ TcpStatus get_tcp_status(int socket) {
           .consecutive_timeout_count = info.tcpi_retransmits};
 }
 
+void replace_bbr(int socket) {
+  std::array<char, 16> current{};
+  socklen_t size = current.size();
+  getsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, current.data(), &size);
+  if (!std::string_view(current.data(), current.size()).starts_with("bbr")) return;
+  // Every user may select Reno.
+  for (const std::string_view name : {"cubic", "reno"}) {
+    if (setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0) return;
+  }
+}
+
 size_t get_send_queue_size(int socket) {
   int size = 0;
   ioctl(socket, TIOCOUTQ, &size);
