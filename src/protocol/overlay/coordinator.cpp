@@ -343,6 +343,7 @@ GatherId Coordinator::start_exchange(Exchange exchange) {
                           .node_deadline = exchange.deadlines.node,
                           .min_probe_timeout = timing_.get_probe_timeout_floor(exchange.deadlines.timeout),
                           .is_health_check = exchange.is_health_check(),
+                          .is_fetch = std::holds_alternative<FetchOperation>(operation.body),
                           .confirmed_failures = std::move(failed_nodes)});
   }
   const TimerId timer = start_timer(exchange.deadlines.end, [this, id] { finish_exchange(id); });

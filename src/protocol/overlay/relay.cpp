@@ -72,7 +72,8 @@ void Relay::handle_request(LinkId link, Request& request, Operation& operation) 
                .min_probe_timeout = request.min_probe_timeout,
                .proxy_depth = request.proxy_depth,
                .host_silence = request.host_silence,
-               .is_health_check = std::holds_alternative<HealthCheckOperation>(forwarded.operation.body)});
+               .is_health_check = std::holds_alternative<HealthCheckOperation>(forwarded.operation.body),
+               .is_fetch = std::holds_alternative<FetchOperation>(forwarded.operation.body)});
 }
 
 void Relay::refuse_request(LinkId link, const Request& request, const Operation& operation,

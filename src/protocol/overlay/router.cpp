@@ -89,7 +89,8 @@ void Router::dispatch_to_peer(Gather& gather, const RoutePointer& route, const R
   if (is_usable(gather, peer)) {
     const size_t index = gather.attempts.size();
     send_request(gather, route, peer, targets);
-    if (peer.is_slow && bypass_relay(gather, route, targets)) gather.attempts[index].is_hedged = true;
+    if (peer.is_slow && !may_be_in_transit(gather, peer, *route, {}) && bypass_relay(gather, route, targets))
+      gather.attempts[index].is_hedged = true;
   } else if (route->role == Role::kRelay) {
     bypass_relay(gather, route, targets);
   } else if (peer.link_fault != LinkFault::kNoResources) {
@@ -395,6 +396,20 @@ bool Router::is_overdue(const Gather& gather, const Route& route, Duration silen
   return silence >= std::max(2 * timing_.hedge_delay, budget / static_cast<int64_t>(get_height(route) + 2));
 }
 
+// A hedge would fetch contents twice over a slow or distant link. The copy that loses stays queued there,
+// outside the fetch window, and the replies to other clients wait behind it.
+bool Router::may_be_in_transit(const Gather& gather, const Peer& peer, const Route& route,
+                               Duration silence) const {
+  if (!gather.request.is_fetch || gather.budget <= timing_.suspect_timeout ||
+      is_overdue(gather, route, silence))
+    return false;
+  // Its reply may also be queued behind those to earlier requests.
+  const Duration link_silence = std::min(silence, running_time_ - peer.last_reply_time);
+  return std::max(link_silence, Duration{}) + timing_.get_keepalive_interval() <
+             peers_.estimate_handshake_time() ||
+         peers_.is_link_congested(peer);
+}
+
 // A host answers a new connection within a round trip, so each level of a silent subtree costs only that.
 Duration Router::get_silence_limit(const Peer& peer) const {
   if (!peer.has_answered && peers_.is_host_silent(peer)) return hedge_policy_.get_connect_delay();
@@ -433,7 +448,8 @@ void Router::hedge_silent_attempts(Gather& gather) {
       continue;
     Peer& peer = peers_.use_peer(attempt.get_receiver());
     const Duration silence = running_time_ - attempt.get_progress_time(peer);
-    if (silence < get_silence_limit(peer)) continue;
+    if (silence < get_silence_limit(peer) || may_be_in_transit(gather, peer, *attempt.route, silence))
+      continue;
     if (gather.request.operation.size() > kMaxCongestedHedgeBytes && peers_.is_link_congested(peer)) {
       attempt.send_time = running_time_;
       continue;

@@ -29,6 +29,7 @@ struct GatherRequest {
   uint32_t proxy_depth = 0;
   Duration host_silence{};
   bool is_health_check = false;  // The front end knows that the targets have failed.
+  bool is_fetch = false;         // Its replies can be large.
   RangeSet confirmed_failures;   // Targets that the front end itself has already failed to reach.
 };
 
@@ -131,6 +132,7 @@ class Router {
   void deliver_result(Gather& gather, PartialResult result, const RangeSet& candidates);
   void retry_failed_attempts();
   // Returns whether the operation can wait no longer for the root of `route`, which is silent.
+  bool may_be_in_transit(const Gather& gather, const Peer& peer, const Route& route, Duration silence) const;
   bool is_overdue(const Gather& gather, const Route& route, Duration silence) const;
   Duration get_silence_limit(const Peer& peer) const;
   Duration get_probe_delay(const Gather& gather, const Peer& peer) const;

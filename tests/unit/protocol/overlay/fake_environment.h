@@ -14,6 +14,8 @@ struct FakeEnvironment final : Environment {
   LinkId open_link(const std::string& /*address*/) override { return ++last_link; }
   void send_message(LinkId /*link*/, std::string_view message) override { messages.emplace_back(message); }
   void close_link(LinkId /*link*/) override {}
+  bool is_link_congested(LinkId /*link*/) override { return is_congested; }
+  Duration get_round_trip_time(LinkId /*link*/) override { return round_trip_time; }
   void run_blocking(std::function<void()> work, std::function<void()> on_done) override {
     jobs.emplace_back(std::move(work), std::move(on_done));
   }
@@ -29,6 +31,8 @@ struct FakeEnvironment final : Environment {
 
   TimePoint now{std::chrono::seconds(1)};
   LinkId last_link = 100;
+  bool is_congested = false;
+  Duration round_trip_time{};
   Status thread_status;
   std::vector<std::string> messages;
   std::deque<std::pair<std::function<void()>, std::function<void()>>> jobs;
