@@ -8,9 +8,10 @@ namespace {
 
 constexpr uint64_t kMinLargeContentBytes = 4 << 20;
 constexpr Duration kAbandonmentCheckInterval = std::chrono::seconds(1);
-// Estimates for the slowest built-in filter and format.
-constexpr Duration kRenderTimePerContent = std::chrono::nanoseconds(1200);
+// An estimate for the slowest built-in filter and format.
 constexpr Duration kRenderTimePerByte = std::chrono::nanoseconds(2);
+// The part of the margins that rendering leaves to the last replies, their contents and the caller.
+constexpr Duration kReplyTime = std::chrono::milliseconds(250);
 
 // Collects states and fetches their contents at the same time, so that a slow node delays no other's content.
 // Its deadline timer owns it.
@@ -122,12 +123,16 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
   // margin, those that wait for a slow member must reply earlier.
   void reserve_render_time() {
     const Deadlines& deadlines = parameters_.deadlines;
-    const Duration render_time = kRenderTimePerContent * std::ssize(collector_->get_contents()) +
-                                 kRenderTimePerByte * static_cast<int64_t>(fetcher_.get_admitted_bytes());
+    const Duration render_time =
+        collector_->estimate_render_time_per_content() * std::ssize(collector_->get_contents()) +
+        kRenderTimePerByte * static_cast<int64_t>(fetcher_.get_admitted_bytes());
     if (render_time <= deadlines.end - deadlines.node || expiry_exchange_) return;
     coordinator_.cancel_timer(expiry_timer_);
-    expiry_timer_ = coordinator_.start_timer(deadlines.node - std::min(render_time, deadlines.timeout / 3),
-                                             [this] { expire_pending_nodes(); });
+    // The caller's margin, after `deadlines.end`, is at least as long as the nodes'.
+    const Duration spare_time = std::max(2 * (deadlines.end - deadlines.node) - kReplyTime, Duration{});
+    expiry_timer_ =
+        coordinator_.start_timer(deadlines.node - std::min(render_time - spare_time, deadlines.timeout / 3),
+                                 [this] { expire_pending_nodes(); });
   }
 
   void expire_pending_nodes() {
