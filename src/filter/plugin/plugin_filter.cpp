@@ -17,24 +17,41 @@ namespace {
 constexpr size_t kMaxBuildCount = 16;
 
 struct PluginState {
-  std::vector<PluginBuild> builds;  // Those that have produced it.
+  std::vector<PluginBuild> builds;           // Those that have produced it.
+  std::vector<PluginBuild> replaced_builds;  // Those that their hosts had before.
   std::string_view bytes;
 
-  TGFS_FIELDS(builds, bytes)
+  TGFS_FIELDS(builds, replaced_builds, bytes)
 };
 
+// The union of those fields for several states.
+struct BuildSets {
+  std::set<PluginBuild> used;
+  std::set<PluginBuild> replaced;
+};
+
+std::vector<PluginBuild> truncate_builds(const std::set<PluginBuild>& builds) {
+  std::vector<PluginBuild> list(builds.begin(), builds.end());
+  list.resize(std::min(list.size(), kMaxBuildCount));
+  return list;
+}
+
 // An empty state stays empty, because no plug-in merges it.
-std::string encode_state(const PluginReply& reply, std::set<PluginBuild> builds = {}) {
-  builds.insert(reply.build);
-  while (builds.size() > kMaxBuildCount) builds.erase(builds.begin());
-  return reply.output.empty() ? "" : encode_value(PluginState{{builds.begin(), builds.end()}, reply.output});
+std::string encode_state(const PluginHost& host, const PluginReply& reply, BuildSets builds = {}) {
+  if (reply.output.empty()) return "";
+  builds.used.insert(reply.build);
+  if (const auto replaced = host.list_replaced_builds(); !replaced.empty() && replaced.back() != reply.build)
+    builds.replaced.insert(replaced.back());
+  return encode_value(
+      PluginState{truncate_builds(builds.used), truncate_builds(builds.replaced), reply.output});
 }
 
 // Returns the plug-in's own bytes, and adds to `builds`.
-Result<std::string_view> decode_state(std::string_view encoded, std::set<PluginBuild>& builds) {
+Result<std::string_view> decode_state(std::string_view encoded, BuildSets& builds) {
   if (encoded.empty()) return encoded;
   return decode_value<PluginState>(encoded).map([&](const PluginState& state) {
-    builds.insert(state.builds.begin(), state.builds.end());
+    builds.used.insert(state.builds.begin(), state.builds.end());
+    builds.replaced.insert(state.replaced_builds.begin(), state.replaced_builds.end());
     return state.bytes;
   });
 }
@@ -55,13 +72,13 @@ class PluginFilter final : public Filter {
     for (const auto& [index, error] : reply->member_errors) {
       if (index < members.size()) members[index] = add_plugin_name(error);
     }
-    return encode_state(*reply);
+    return encode_state(*host_, *reply);
   }
 
   Result<std::string> merge_states(std::span<const std::string_view> states) override {
     if (states.size() == 1) return std::string(states[0]);
     PluginMergeRequest request;
-    std::set<PluginBuild> builds;
+    BuildSets builds;
     for (const std::string_view state : states) {
       const auto bytes = decode_state(state, builds);
       if (!bytes) return forward_error(bytes);
@@ -69,24 +86,25 @@ class PluginFilter final : public Filter {
     }
     auto reply = send_request(std::move(request));
     if (!reply) return forward_error(reply);
-    return encode_state(*reply, std::move(builds));
+    return encode_state(*host_, *reply, std::move(builds));
   }
 
   // `replacement_count` is the number of this host's replaced builds at the start of the read.
   Result<PluginReply> render_state(std::string_view state, Format format, size_t replacement_count) {
-    std::set<PluginBuild> builds;
+    BuildSets builds;
     auto reply = decode_state(state, builds).and_then([&](std::string_view bytes) {
       return send_request(PluginRenderRequest{bytes, format});
     });
     if (!reply) return reply;
-    builds.erase(reply->build);
+    builds.used.erase(reply->build);
     // Hosts may have different builds on purpose, so only a replacement makes them an error.
     const std::vector<PluginBuild> replaced_builds = host_->list_replaced_builds();
     const auto is_replaced = [&](const PluginBuild& build) {
-      return std::ranges::count(replaced_builds, build) != 0 ||
+      return builds.replaced.contains(build) || std::ranges::count(replaced_builds, build) != 0 ||
              (replaced_builds.size() != replacement_count && build.machine == reply->build.machine);
     };
-    if (std::ranges::any_of(builds, is_replaced)) return add_plugin_name(make_replacement_error().value());
+    if (builds.replaced.contains(reply->build) || std::ranges::any_of(builds.used, is_replaced))
+      return add_plugin_name(make_replacement_error().value());
     return reply;
   }
 
