@@ -9,6 +9,6 @@ function names.
 
 **Fix.** The name of a local symbol from a library's own `.symtab` holds only for files with that file name. A node
 whose file has another asks again, which costs one more round trip for each name of a copy. [Equal file
-names](equal_build_id_and_file_name.md) remain open.
+names](equal_build_id_and_file_name.md) have their own fix.
 
 **Test.** `tests/cases/values/rebuild_with_equal_build_id.sh`.

@@ -28,13 +28,13 @@ void AnswerCache::clear() {
 }
 
 std::optional<Bytes> QueryContext::find_answer(const QuerySubject& subject, std::string_view question,
-                                               FileOpener open_file) {
+                                               FileOpener open_file, bool is_optional) {
   const Digest key = compute_question_key(subject, question);
   if (const auto received = received_answers_.find(key); received != received_answers_.end()) {
     return received->second;
   }
   if (auto cached = find_derived_content(key)) return cached;
-  missing_questions_.try_emplace(key, MissingQuestion{subject, std::string(question)});
+  missing_questions_.try_emplace(key, MissingQuestion{subject, std::string(question), nullptr, is_optional});
   has_new_questions_ = true;
   if (auto& file = files_[subject]; !file) {
     file = open_file();
@@ -84,7 +84,9 @@ void QueryContext::set_answer(const Digest& key, const std::optional<Bytes>& ans
   const auto missing = missing_questions_.extract(key);
   if (missing.empty()) return;
   received_answers_[missing.key()] = answer;
-  if (failure) {
+  if (failure && missing.mapped().is_optional) {
+    received_answers_[missing.key()].reset();
+  } else if (failure) {
     add_failure({failure->code,
                  fmt::format("{}: {}", quote_json(paths_[missing.mapped().subject]), failure->message)});
   }

@@ -176,6 +176,7 @@ class QueryContext {
     std::string question;
     // If set, this node answers: it searches for the debug file of this file, and `question` is the link.
     std::shared_ptr<QueryableFile> searched_file;
+    bool is_optional = false;
   };
 
   explicit QueryContext(AnswerCache& cache, const ReadTimes& times = {})
@@ -186,9 +187,9 @@ class QueryContext {
   void offer_steps(Steps steps, const StepHints& hints) { offered_steps_ = {std::move(steps), hints}; }
 
   // Returns nothing if the answer has not arrived, or if no node has one. `open_file` is called at most once
-  // for each subject with a missing answer.
+  // for each subject with a missing answer. With `is_optional`, a failure only leaves the answer absent.
   std::optional<Bytes> find_answer(const QuerySubject& subject, std::string_view question,
-                                   FileOpener open_file);
+                                   FileOpener open_file, bool is_optional = false);
   // For an answer whose resolver had no debug file: the read is decided only if this node has none either.
   // Files with one `location` have the same search paths.
   void require_no_debug_file(const QuerySubject& subject, const Digest& location, std::string_view debug_link,

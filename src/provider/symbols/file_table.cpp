@@ -86,12 +86,12 @@ class TableFile final : public QueryableFile {
 }  // namespace
 
 std::optional<Bytes> find_answer(QueryContext& queries, const unwind::LoadedFilePointer& file, Topic topic,
-                                 std::string_view question, uint32_t variant) {
+                                 std::string_view question, uint32_t variant, bool is_optional) {
   Digest identity = file->code->get_identity();
   identity.low ^= variant;
   const QuerySubject subject{identity, static_cast<uint8_t>(topic)};
   const auto open_file = [&file] { return std::make_shared<TableFile>(file); };
-  std::optional<Bytes> answer = queries.find_answer(subject, question, open_file);
+  std::optional<Bytes> answer = queries.find_answer(subject, question, open_file, is_optional);
   if (!answer) return answer;
   const auto missing_link = take_value<std::string_view>(answer->view);
   if (!missing_link.empty()) queries.require_no_debug_file(subject, file->location, missing_link, open_file);

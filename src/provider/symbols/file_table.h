@@ -50,6 +50,6 @@ Value take_value(std::string_view& bytes) {
 // As QueryContext::find_answer, about a file of this node's processes. Only a node that asks with the same
 // `variant` answers.
 std::optional<Bytes> find_answer(QueryContext& queries, const unwind::LoadedFilePointer& file, Topic topic,
-                                 std::string_view question, uint32_t variant = 0);
+                                 std::string_view question, uint32_t variant = 0, bool is_optional = false);
 
 }  // namespace tgfs::symbols

@@ -83,8 +83,15 @@ std::vector<uint32_t> digest_exports(ElfFile& file) {
   return {exports.begin(), exports.end()};
 }
 
-// An answer is the encoded FoundSymbol::end, the digest of the file's name if the answer holds only for files
-// of that name or else 0, and the label.
+// Precedes the label in an answer.
+struct NameHeader {
+  uint64_t end = 0;          // As in FoundSymbol.
+  uint32_t name_digest = 0;  // Unless it is 0, the answer holds only for files of this name.
+  uint32_t path_digest = 0;  // Unless it is 0, a file at another path may have another answer.
+
+  TGFS_FIELDS(end, name_digest, path_digest)
+};
+
 class NameTable final : public FileTable {
  public:
   NameTable(SymbolTable symbols, const DebugFileSearch& search)
@@ -113,9 +120,13 @@ class NameTable final : public FileTable {
     std::vector<FileAnswer> answers;
     for (const NameQuestion& question : decoded) {
       const FoundSymbol& symbol = symbols.at(question);
-      answers.push_back(
-          {encode_value(symbol.end) + encode_value(is_outside_build_id(symbol) ? name_digest_ : 0),
-           !symbol.name.empty(), make_claim(question, symbol)});
+      NameHeader header{symbol.end};
+      // `srun --bcast` names each host's copy of a program differently.
+      if (is_outside_build_id(symbol) && !origin_.is_program) header.name_digest = name_digest_;
+      // A build ID covers the names in DWARF.
+      if (is_outside_build_id(symbol) && file_->find_section(".debug_info") == nullptr)
+        header.path_digest = origin_.path;
+      answers.push_back({encode_value(header), !symbol.name.empty(), make_claim(question, symbol)});
     }
     return answers;
   }
@@ -137,11 +148,10 @@ class NameTable final : public FileTable {
     return symbols;
   }
 
-  // GNU ld leaves `.symtab` out of a build ID. Programs are exempt, because `srun --bcast` names each host's
-  // copy differently.
+  // GNU ld leaves `.symtab` out of a build ID.
   bool is_outside_build_id(const FoundSymbol& symbol) const {
-    return symbol.is_local && !origin_.is_program && !code_->get_image().build_id.empty() && file_ &&
-           file_->find_section(SHT_SYMTAB) != nullptr;
+    return (origin_.is_program ? !symbol.name.empty() : symbol.is_local) &&
+           !code_->get_image().build_id.empty() && file_ && file_->find_section(SHT_SYMTAB) != nullptr;
   }
 
   void read_sources() {
@@ -164,7 +174,8 @@ class NameTable final : public FileTable {
       return compute_digest(bytes);
     };
     if (!symbol.name.empty()) {
-      const std::string name = !has_build_id || is_outside_build_id(symbol) ? symbol.name : "";
+      const std::string name =
+          !has_build_id || origin_.is_program || is_outside_build_id(symbol) ? symbol.name : "";
       LabelClaim claim{origin_,
                        compute_owner(symbol.start, has_build_id ? name : name + read_code(symbol.start)),
                        escape_control_characters(demangle_symbol(symbol.name))};
@@ -218,6 +229,38 @@ bool add_loaded_symbols(SymbolTable& symbols, const unwind::LoadedFile& file) {
   return table.has_value();
 }
 
+struct NameAnswer {
+  NameHeader header;
+  Bytes label;
+};
+
+std::optional<NameAnswer> find_name(QueryContext& queries, const unwind::LoadedFilePointer& file,
+                                    std::string_view question) {
+  // Bounds the resolvers and round trips for a file of which each host or rank has its own copy.
+  constexpr uint32_t kMaxPathCount = 4;
+  const auto find_variant = [&](uint32_t variant, bool is_optional) -> std::optional<NameAnswer> {
+    auto bytes = find_answer(queries, file, Topic::kFunctionName, question, variant, is_optional);
+    if (!bytes) return std::nullopt;
+    const auto header = take_value<NameHeader>(bytes->view);
+    return NameAnswer{header, std::move(*bytes)};
+  };
+  uint32_t variant = 0;
+  std::optional<NameAnswer> name = find_variant(variant, /*is_optional=*/false);
+  if (!name || file->is_deleted) return name;
+  if (name->header.name_digest != 0 && name->header.name_digest != digest_name(file->get_name())) {
+    variant = digest_name(file->get_name());
+    name = find_variant(variant, /*is_optional=*/false);
+  }
+  // Each variant is asked, and so answered, only for the paths that no earlier one has served.
+  for (uint32_t index = 1; index < kMaxPathCount; ++index) {
+    if (!name || name->header.path_digest == 0 || name->header.path_digest == digest_name(file->path)) break;
+    auto other_name = find_variant(variant + index, /*is_optional=*/true);
+    if (!other_name) break;
+    name = std::move(other_name);
+  }
+  return name;
+}
+
 }  // namespace
 
 LoadedTable load_name_table(DebugFileSearch& search, AnswerQuality min_quality) {
@@ -239,17 +282,8 @@ LoadedTable load_name_table(DebugFileSearch& search, AnswerQuality min_quality) 
 // The first question is about the function's start, so a thread that spins in it needs no new answer.
 Bytes find_function_label(QueryContext& queries, const unwind::Frame& frame) {
   NameQuestion question{frame.function_start.value_or(frame.address), frame.function_start.has_value()};
-  uint32_t variant = 0;
-  while (auto bytes =
-             find_answer(queries, frame.file, Topic::kFunctionName, encode_value(question), variant)) {
-    const auto end = take_value<uint64_t>(bytes->view);
-    const auto name_digest = take_value<uint32_t>(bytes->view);
-    if (name_digest != 0 && variant == 0 && !frame.file->is_deleted &&
-        name_digest != digest_name(frame.file->get_name())) {
-      variant = digest_name(frame.file->get_name());
-      continue;
-    }
-    if (!question.is_function_start || frame.address < end) return std::move(*bytes);
+  while (auto name = find_name(queries, frame.file, encode_value(question))) {
+    if (!question.is_function_start || frame.address < name->header.end) return std::move(name->label);
     question = {frame.address, false};  // One record of call frame information covers several symbols.
   }
   return {};

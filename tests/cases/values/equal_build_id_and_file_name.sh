@@ -1,6 +1,5 @@
 #!/bin/bash
 # As rebuild_with_equal_build_id, but both libraries are named libmodel.so.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 link_options=()
