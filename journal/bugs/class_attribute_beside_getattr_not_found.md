@@ -7,6 +7,6 @@
 **Cause.** Any replaced lookup, and any built-in base, ended the search.
 
 **Fix.** Only `__getattribute__` does, or a built-in base that has the name. From Python 3.12 on, a built-in base's
-dictionary is not in its type, so it still ends the search.
+dictionary is not in its type, which needs [another fix](attribute_after_built_in_base.md).
 
 **Test.** `tests/cases/values/class_attribute_beside_getattr_not_found.sh`.

@@ -8,6 +8,6 @@
 
 **Fix.** In a file of gold, the address is checked against the symbol table. The global is optimized out if no symbol
 contains it, or if only another name's does and its unit has a discarded section. Cost: one pass over `.symtab` for each
-name. A file linked with `-x`, and a Fortran procedure's static variables, are not checked completely.
+name. [`-x`](gold_without_local_symbols.md) and [Fortran](fortran_local_removed_by_gold.md) have their own fixes.
 
 **Test.** `tests/cases/values/global_removed_by_gold.sh` and `gold_offset_equals_other_global.sh`.

@@ -1,6 +1,7 @@
 #include "provider/python/attribute_lookup.h"
 
 #include <algorithm>
+#include <array>
 
 namespace tgfs::python {
 namespace {
@@ -21,12 +22,35 @@ bool is_built_in(ObjectReader& reader, uint64_t type) {
   return (reader.read_word(type + reader.get_layout().type_flags) & kHeapTypeFlag) == 0;
 }
 
+// From 3.12 on, a built-in class has its dictionary in the interpreter's state. For a class of the module
+// `builtins`, that holds only special names and those of `tp_methods`, `tp_members` and `tp_getset`.
+bool may_have_built_in_name(ObjectReader& reader, uint64_t type, std::string_view name) {
+  constexpr uint64_t kMaxEntryCount = 256;
+  // The distance of each table's pointer before `tp_base`, and the size of an entry, which starts with its
+  // name.
+  constexpr std::array<std::pair<uint64_t, uint64_t>, 3> kTables{{{24, 32}, {16, 40}, {8, 40}}};
+  const std::string type_name = reader.read_c_string(reader.read_word(type + reader.get_layout().type_name));
+  if (name.starts_with("__") ||
+      (type_name.find('.') != std::string::npos && type_name != "collections.OrderedDict"))
+    return true;
+  for (const auto& [distance, entry_bytes] : kTables) {
+    const uint64_t table = read_type_field(reader, type - distance, 0);
+    for (uint64_t index = 0; table != 0; ++index) {
+      const uint64_t entry_name = reader.read_word(table + index * entry_bytes);
+      if (entry_name == 0) break;
+      if (index == kMaxEntryCount || reader.read_c_string(entry_name) == name) return true;
+    }
+  }
+  return reader.has_failed();
+}
+
 // Searches the classes of the program, unless an earlier built-in one may have the name.
 uint64_t find_class_attribute(ObjectReader& reader, uint64_t type, std::string_view name) {
   for (const uint64_t base :
        reader.read_items(read_type_field(reader, type, kClassOrderDistance), kMaxClassCount)) {
     const uint64_t dictionary = read_type_field(reader, base, kDictDistance);
-    if (dictionary == 0) break;  // From 3.12 on, a built-in class has it in the interpreter's state.
+    if (dictionary == 0 && may_have_built_in_name(reader, base, name)) break;
+    if (dictionary == 0) continue;
     const auto items = list_dict_items(reader, dictionary, kMaxMemberCount);
     if (const uint64_t value = find_value(read_names(reader, items), name))
       return is_built_in(reader, base) ? 0 : value;

@@ -31,8 +31,10 @@ bool is_symbol_of(std::string_view symbol, Dwarf_Die storage) {
   const std::string_view name = find_string(storage, DW_AT_name);
   if (symbol.starts_with("_Z"))
     return symbol.find(fmt::format("{}{}", name.size(), name)) != std::string_view::npos;
+  // gfortran names the storage of an EQUIVALENCE `equiv.NUMBER`.
+  if (is_fortran(storage)) return get_stem(symbol) == "equiv" || symbol.find(name) != std::string_view::npos;
   // Clang names a static local of C `FUNCTION.NAME`.
-  return symbol.find(fmt::format("{}{}", is_fortran(storage) ? "" : ".", name)) != std::string_view::npos;
+  return symbol.find(fmt::format(".{}", name)) != std::string_view::npos;
 }
 
 }  // namespace
@@ -52,10 +54,13 @@ bool is_discarded_variable(const DwarfFile& file, Dwarf_Die entry, Dwarf_Die sto
     return false;
   bool has_local_symbols = false;
   bool has_other_symbol = false;
+  uint64_t code_end = 0;
   Elf64_Sym symbol{};
   for (size_t offset = 0; symbols.size() - offset >= sizeof symbol; offset += sizeof symbol) {
     std::memcpy(&symbol, &symbols[offset], sizeof symbol);
     has_local_symbols |= ELF64_ST_TYPE(symbol.st_info) == STT_FILE;
+    if (ELF64_ST_TYPE(symbol.st_info) == STT_FUNC && symbol.st_shndx != SHN_ABS)
+      code_end = std::max(code_end, symbol.st_value + symbol.st_size);
     if (ELF64_ST_TYPE(symbol.st_info) != STT_OBJECT || symbol.st_name >= strings.size() ||
         operations.front().number - symbol.st_value >= std::max<uint64_t>(symbol.st_size, 1))
       continue;
@@ -65,7 +70,11 @@ bool is_discarded_variable(const DwarfFile& file, Dwarf_Die entry, Dwarf_Die sto
     has_other_symbol = true;
   }
   Dwarf_Die unit;
-  if (!has_other_symbol) return has_local_symbols;
+  if (!has_other_symbol && has_local_symbols) return true;
+  // After `-x`, only an external variable has a symbol. gold puts all variables after the code.
+  if (!has_other_symbol && dwarf_hasattr_integrate(&storage, DW_AT_external) == 0 &&
+      operations.front().number >= code_end)
+    return false;
   return dwarf_diecu(&entry, &unit, nullptr, nullptr) != nullptr && has_discarded_section(unit);
 }
 

@@ -4,6 +4,7 @@
 #include <dwarf.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "base/common/lines.h"
@@ -64,6 +65,14 @@ std::optional<Names> skip_qualified_name(Dwarf_Die entry, Names names) {
   return names;
 }
 
+void append_type_units(Dwarf* file, std::vector<Dwarf_Die>& units) {
+  Dwarf_Die unit;
+  for (Dwarf_CU* current = nullptr;
+       dwarf_get_units(file, current, &current, nullptr, nullptr, &unit, nullptr) == 0;) {
+    if (dwarf_tag(&unit) == DW_TAG_type_unit) units.push_back(unit);
+  }
+}
+
 class GlobalSearch {
  public:
   explicit GlobalSearch(const GlobalIndex& index) : index_(index) {}
@@ -104,7 +113,9 @@ class GlobalSearch {
       if (!inner_names || inner_names->empty()) continue;
       add_static_members(child, *inner_names, depth + 1);
       if (tag == DW_TAG_namespace) continue;
-      for (const Member& member : find_members(child, inner_names->front())) {
+      const std::vector<Member> members = find_members(child, inner_names->front());
+      if (members.empty()) add_omitted_members(child, *inner_names);
+      for (const Member& member : members) {
         if (is_static_member(member.entry)) add_static_member(member.entry, inner_names->subspan(1));
       }
     }
@@ -147,14 +158,32 @@ class GlobalSearch {
     add_definitions_below(member, member_names);
   }
 
-  // Searches for the qualified name of `entry`, followed by `member_names`.
-  void add_definitions_below(Dwarf_Die entry, Names member_names) {
+  // Searches for the qualified name of `entry`, followed by `member_names`. Returns whether a variable has
+  // it.
+  bool add_definitions_below(Dwarf_Die entry, Names member_names) {
     std::vector<std::string_view> names;
     for (const Dwarf_Die& scope : list_named_scopes(entry)) names.push_back(find_string(scope, DW_AT_name));
     names.push_back(find_string(entry, DW_AT_name));
     names.insert(names.end(), member_names.begin(), member_names.end());
-    if (searched_names_.size() < kMaxEntryDepth && searched_names_.insert(names).second)
-      add_definitions(names);
+    if (searched_names_.size() >= kMaxEntryDepth) return true;
+    const auto [position, is_new] = searched_names_.try_emplace(names, false);
+    if (is_new) position->second = add_definitions(names);
+    return position->second;
+  }
+
+  // GCC omits the static members from a type unit of DWARF 5, so only their definitions show them.
+  void add_omitted_members(Dwarf_Die type, Names names) {
+    Dwarf_Die unit;
+    if (dwarf_tag(dwarf_diecu(&type, &unit, nullptr, nullptr)) != DW_TAG_type_unit ||
+        !searched_types_.emplace(type.addr, names.size()).second || add_definitions_below(type, names))
+      return;
+    const std::vector<Dwarf_Die> members = list_children(type);
+    if (std::ranges::any_of(members, [&](Dwarf_Die member) { return has_name(member, names.front()); }))
+      return;
+    for (Dwarf_Die member : members) {
+      if (const auto base = dwarf_tag(&member) == DW_TAG_inheritance ? find_plain_type(member) : std::nullopt)
+        add_omitted_members(*base, names);
+    }
   }
 
   void add_members(LocatedEntry object, Names names, const GlobalVariable& symbols) {
@@ -165,12 +194,9 @@ class GlobalSearch {
       return;
     }
     std::vector<LocatedEntry> members = select_member(object, names.front());
-    // GCC omits the static members from a type unit of DWARF 5.
     if (auto type = members.empty() ? find_plain_type(object.entry) : std::nullopt) {
       if (dwarf_tag(&*type) == DW_TAG_pointer_type || is_reference(*type)) type = find_plain_type(*type);
-      Dwarf_Die unit;
-      if (type && dwarf_tag(dwarf_diecu(&*type, &unit, nullptr, nullptr)) == DW_TAG_type_unit)
-        add_definitions_below(*type, names);
+      if (type) add_omitted_members(*type, names);
     }
     members.resize(std::min(members.size(), definitions_.size() < kMaxEntryDepth ? kMaxDefinitionCount : 1));
     for (LocatedEntry& member : members) {
@@ -183,7 +209,8 @@ class GlobalSearch {
   }
 
   const GlobalIndex& index_;
-  std::set<std::vector<std::string_view>> searched_names_;
+  std::map<std::vector<std::string_view>, bool> searched_names_;  // Each with whether a variable has it.
+  std::set<std::pair<const void*, size_t>> searched_types_;
   std::set<std::string> locations_;
   std::vector<GlobalVariable> definitions_;
 };
@@ -201,8 +228,11 @@ GlobalIndex::GlobalIndex(const DwarfFile* file) : file_(file) {
     // The partial units of dwz have no language.
     if (language == DW_LANG_C_plus_plus || language == DW_LANG_C_plus_plus_03 ||
         language == DW_LANG_C_plus_plus_11 || language == DW_LANG_C_plus_plus_14 ||
-        dwarf_tag(&unit) == DW_TAG_partial_unit)
+        dwarf_tag(&unit) == DW_TAG_partial_unit) {
       cpp_units_.push_back(unit);
+      if (Dwarf* split_file = dwarf_cu_getdwarf(unit.cu); split_file != dwarf)
+        append_type_units(split_file, cpp_units_);
+    }
   }
 }
 

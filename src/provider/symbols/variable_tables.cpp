@@ -31,6 +31,17 @@ std::vector<Dwarf_Die> list_variables(Dwarf_Die scope) {
   return variables;
 }
 
+// Returns the COMMON block of `scope` that has `variable`, or else `variable`.
+Dwarf_Die find_storage(Dwarf_Die scope, Dwarf_Die variable) {
+  if (!is_fortran(variable)) return variable;
+  for (Dwarf_Die& child : list_children(scope)) {
+    if (dwarf_tag(&child) == DW_TAG_common_block &&
+        std::ranges::count(list_children(child), variable.addr, &Dwarf_Die::addr) != 0)
+      return child;
+  }
+  return variable;
+}
+
 // Whether the declaration of `variable` is on a later line of the same file than the current line of the
 // function or inlined call that has `inner_scopes` around `address`.
 bool is_declared_later(Dwarf_Die variable, std::span<Dwarf_Die> inner_scopes, const LineRows& rows,
@@ -88,7 +99,8 @@ std::string describe_frame(DebugUnits& units, std::string_view question) {
       if (name.empty() || name.starts_with("__") || name.find('.') != std::string_view::npos) continue;
       if (variables.size() == kMaxFrameVariableCount) continue;
       Variable variable = describe_variable({entry, read_frame_location(entry, function, parts, address)});
-      if (!is_fortran(entry) && is_discarded_variable(*units.get_file(), entry, entry))
+      if (!units.get_file()->find_section(".symtab").empty() &&
+          is_discarded_variable(*units.get_file(), entry, find_storage(scope, entry)))
         variable.location = {};
       variable.name = prefix + std::string(name);
       const std::span outer_variables = std::span(variables).subspan(first_index, outer_count - first_index);
