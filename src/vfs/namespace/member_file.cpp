@@ -65,8 +65,8 @@ class MemberFile final : public GeneratedFile {
                                 traits_.min_write_offset, offset));
     }
     WriteSource rest = may_be_real() ? source : WriteSource();
-    rest.is_joined =
-        rest.size > 0 && has_real_file_flag(O_APPEND) && data.size() + rest.size <= get_max_joined_bytes();
+    rest.is_joined = (rest.size == 0 && data.size() <= kMaxSourceBytes) ||
+                     (has_real_file_flag(O_APPEND) && data.size() + rest.size <= get_max_joined_bytes());
     auto memory = reserve_bytes(std::max(data.size(), std::min(rest.size, kMaxSourceBytes)));
     if (!memory) return on_done(forward_error(memory));
     const WriteMode mode = choose_write_mode(offset, data.size());
@@ -322,7 +322,9 @@ class MemberFile final : public GeneratedFile {
     WriteRequest request = make_request(is_staged_part ? WriteMode::kStage : mode, offset, part);
     request.sequence_number = ++last_sequence_number_;
     request.is_continuation = is_continuation;
-    request.remaining_size = data.view.size() + (source.is_joined ? source.size : 0);
+    // On the mount, `data` has at most kMaxSourceBytes.
+    if (source.is_joined || is_in_place_)
+      request.remaining_size = data.view.size() + (source.is_joined ? source.size : 0);
     send_request(std::move(request), [this, mode, end = offset + part.size(), data, source, is_continuation,
                                       on_done = std::move(on_done)](const Result<Report>& report) {
       if (!report && is_continuation && is_in_place_)
