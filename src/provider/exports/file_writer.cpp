@@ -12,7 +12,7 @@ namespace {
 // The access time holds a creation token, in seconds because Lustre keeps no more. After a failure, the other
 // members return EEXIST.
 void set_access_time(const FileDescriptor& file, timespec time) {
-  const std::array<timespec, 2> times{time, {0, UTIME_OMIT}};
+  const std::array<timespec, 2> times{time, {0, UTIME_NOW}};  // libfuse 2 ignores one time alone.
   futimens(file.get(), times.data());
 }
 
