@@ -139,7 +139,7 @@ void read_file(fuse_req_t request, fuse_ino_t /*id*/, size_t size, off_t offset,
   MountState& state = get_state(request);
   // Only a read into the page cache, for sendfile or mmap, has no lock owner. It needs the file's size.
   if (const Inode& inode = *state.files.at(info->fh).inode;
-      info->lock_owner == 0 && (is_generated_file(inode.status) || inode.has_nominal_size)) {
+      info->lock_owner == 0 && (is_generated_file(inode.status) || inode.has_nominal_size || state.files.at(info->fh).file->has_group_size())) {
     fuse_reply_err(request, EINVAL);
     return;
   }
@@ -158,6 +158,7 @@ void read_file(fuse_req_t request, fuse_ino_t /*id*/, size_t size, off_t offset,
                       cache_read](const ChunkedContent& content) {
     FileHandle& handle = state.files.at(key);
     handle.is_content_lost = false;
+    handle.has_unread_report = false;
     // Partial content ends with its cause instead of an end of file.
     const std::optional<Error> failure = handle.file->get_read_failure();
     handle.has_reported_failure = failure && content.size() == 0;
@@ -196,7 +197,8 @@ void send_write(fuse_req_t request, uint64_t key, std::string_view data, uint64_
                        return;
                      }
                      // Some members may have the data, and the next write may repeat it or follow it.
-                     if (moves_position && written.file->has_pending_report() && !written.file->is_complete())
+                     written.has_unread_report = written.file->has_pending_report() && !written.file->is_complete();
+                     if (moves_position && written.has_unread_report)
                        written.write_position.record_write(position, kAmbiguousOffset);
                      reply_status(request, status);
                    });

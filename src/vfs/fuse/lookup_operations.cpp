@@ -107,6 +107,10 @@ void reply_unequal_sizes(fuse_req_t request, uint64_t key, const GroupSize& size
 // data. No signal interrupts the request, because no program repeats an fstat or lseek.
 void reply_group_size(fuse_req_t request, uint64_t key, bool is_seek) {
   MountState& state = get_state(request);
+  // tail would take the size for that of the report, and omit failed members.
+  if (const FileHandle& handle = state.files.at(key);
+      is_seek && handle.has_unread_report && (handle.flags & O_ACCMODE) == O_RDWR)
+    return reply_status(request, make_error(ESPIPE, ""));
   const auto reply = make_callback<Result<GroupSize>>(
       request, OnInterrupt::kContinue, [&state, request, key, is_seek](const Result<GroupSize>& result) {
         // A stat through /proc/PID/fd can outlast the descriptor.

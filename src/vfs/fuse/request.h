@@ -38,6 +38,7 @@ struct FileHandle {
   ByteRange written_range{0, 0};      // Of the latest consecutive requests, which may be parts of one call.
   int flags = 0;                      // Those of the open.
   bool is_content_lost = false;       // The latest read at offset 0 has not been answered with its content.
+  bool has_unread_report = false;     // Of a failed write, which blocks further ones.
   bool has_reported_failure = false;  // Of the latest content.
 };
 
