@@ -274,6 +274,8 @@ void apply_write(fuse_req_t request, const char* data, size_t size, off_t offset
         }
         // A sequential write at an assumed size is ambiguous, unless that is 0, the position after the open.
         const bool is_positioned = kind == TransferKind::kPositioned;
+        if (is_positioned && inspected.write_position.is_hole_start(position) && !inspected.split_write.may_continue)
+          return reply_status(request, make_error(ESPIPE, "the members have no common size"));
         if (inspected.partial_size == position && (is_positioned || start == 0)) {
           return check_partial_size(request, key, position, [=] {
             send_write(request, key, copy, position, position, transfer.call, !is_positioned);

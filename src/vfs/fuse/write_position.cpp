@@ -8,7 +8,7 @@ namespace tgfs::fuse {
 
 uint64_t WritePosition::translate_offset(uint64_t offset) const {
   if (offset == position_) return write_end_;
-  if (hole_ && offset == hole_->first) return kAmbiguousOffset;
+  if (is_hole_start(offset)) return kAmbiguousOffset;
   const bool is_assumed_end = assumed_ends_ && offset > 0 && offset == assumed_ends_->second;
   return is_assumed_end || std::ranges::binary_search(line_ends_, offset) ? kAmbiguousOffset : offset;
 }
@@ -25,9 +25,11 @@ std::optional<uint64_t> WritePosition::find_distance_from_end(uint64_t offset) c
 }
 
 void WritePosition::record_size(uint64_t size, bool is_uniform) {
+  is_size_verified_ = is_uniform;
   hole_.reset();
   assumed_ends_.reset();
   if (!is_uniform) assumed_ends_.emplace(size, size);
+  if (is_uniform) unverified_appends_.reset();
 }
 
 void WritePosition::record_seek_to_end(uint64_t size) {
@@ -37,11 +39,17 @@ void WritePosition::record_seek_to_end(uint64_t size) {
 
 void WritePosition::record_append(uint64_t position, uint64_t size) {
   assumed_ends_ = {assumed_ends_ ? assumed_ends_->first : position, position + size};
+  if (unverified_appends_ && unverified_appends_->second == position) {
+    unverified_appends_->second += size;
+  } else {
+    unverified_appends_ = is_size_verified_ ? std::nullopt : std::optional(std::pair(position, position + size));
+  }
 }
 
 void WritePosition::record_truncation(uint64_t size) {
   record_size(size, /*is_uniform=*/true);
   append_end_.reset();
+  unverified_appends_.reset();
 }
 
 bool WritePosition::is_extension(uint64_t size) const {
@@ -50,6 +58,8 @@ bool WritePosition::is_extension(uint64_t size) const {
 
 std::optional<uint64_t> WritePosition::find_assumed_size(uint64_t offset) const {
   if (offset == append_end_) return offset;
+  if (unverified_appends_ && offset >= unverified_appends_->first && offset <= unverified_appends_->second)
+    return unverified_appends_->second;
   if (hole_ && (offset == hole_->first || offset == hole_->second)) return hole_->first;
   if (!assumed_ends_ || offset == 0 || (offset != assumed_ends_->first && offset != assumed_ends_->second))
     return std::nullopt;

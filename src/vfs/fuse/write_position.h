@@ -28,6 +28,8 @@ class WritePosition {
   void record_seek_to_end(uint64_t size);
   // Follows record_size if the caller, whose file position is `position`, was told `min_size` instead.
   void record_hole(uint64_t min_size, uint64_t position) { hole_ = {min_size, position}; }
+  // Whether `offset` is the `min_size` of record_hole.
+  bool is_hole_start(uint64_t offset) const { return hole_ && offset == hole_->first; }
   // Records an append to a group, for which the kernel assumed that the members end at `position`.
   void record_append(uint64_t position, uint64_t size);
   // Records the file position after any append. The kernel derives it from its cached size, which may be
@@ -51,6 +53,9 @@ class WritePosition {
   std::optional<std::pair<uint64_t, uint64_t>> assumed_ends_;
   std::optional<std::pair<uint64_t, uint64_t>> hole_;  // The arguments of record_hole.
   std::optional<uint64_t> append_end_;
+  // The file positions of consecutive appends by a caller that knows no common size of the members.
+  std::optional<std::pair<uint64_t, uint64_t>> unverified_appends_;
+  bool is_size_verified_ = false;
 };
 
 }  // namespace tgfs::fuse
