@@ -6,6 +6,6 @@
 
 **Cause.** The array's first page is in the mapping of the executable, so the call was not written as a whole.
 
-**Fix.** The check skips the first page, which the kernel holds.
+**Fix.** As in writev_with_literal_gives_short_group_write.md. Skipping only the first page missed `writev`.
 
 **Test.** `tests/cases/file_writes/static_buffer_gives_short_group_write.sh`.

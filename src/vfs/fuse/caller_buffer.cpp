@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <climits>
 #include <csignal>
+#include <set>
 #include <sstream>
 
 #include "base/common/file_descriptor.h"
@@ -39,28 +40,31 @@ std::deque<ByteRange> read_segments(pid_t thread, const SystemCall& call) {
 
 // A truncation of a mapped file ends the call with a count below what was written ahead. A thread that waits
 // for a page of its own process's mount can't be killed.
-bool is_in_mapped_file(pid_t thread, std::deque<ByteRange> segments) {
-  // The kernel holds the first page. That of a static array can be in the mapping of the executable.
-  ByteRange& first = segments.front();
-  const uint64_t held_size = std::min<uint64_t>(first.length, getpagesize() - first.offset % getpagesize());
-  first = {first.offset + held_size, first.length - held_size};
+// A program and its libraries, which hold literals and static arrays, do not count.
+bool is_in_mapped_file(pid_t thread, const std::deque<ByteRange>& segments) {
   const Result<std::string> maps = read_file(fmt::format("/proc/{}/maps", thread));
   if (!maps) return true;
   std::istringstream lines(*maps);
+  std::set<std::pair<std::string, ino_t>> buffer_files;
+  std::set<std::pair<std::string, ino_t>> program_files;
   for (std::string line; std::getline(lines, line);) {
     uint64_t begin = 0;
     uint64_t end = 0;
     char separator = 0;
-    std::string word;
+    std::string permissions;
+    uint64_t offset = 0;
+    std::string device;
     ino_t number = 0;
-    std::istringstream(line) >> std::hex >> begin >> separator >> end >> word >> word >> word >> std::dec >>
-        number;
+    std::istringstream(line) >> std::hex >> begin >> separator >> end >> permissions >> offset >> device >>
+        std::dec >> number;
+    if (number == 0) continue;
     const auto overlaps_mapping = [&](const ByteRange& segment) {
-      return segment.offset < end && begin < segment.offset + segment.length;
+      return segment.length > 0 && segment.offset < end && begin < segment.offset + segment.length;
     };
-    if (number != 0 && std::ranges::any_of(segments, overlaps_mapping)) return true;
+    if (std::ranges::any_of(segments, overlaps_mapping)) buffer_files.emplace(device, number);
+    if (permissions == "r-xp") program_files.emplace(device, number);
   }
-  return false;
+  return !std::ranges::includes(program_files, buffer_files);
 }
 
 // The kernel turns each fatal signal into a pending SIGKILL of every thread.
