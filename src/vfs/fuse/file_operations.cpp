@@ -173,12 +173,12 @@ void read_file(fuse_req_t request, fuse_ino_t /*id*/, size_t size, off_t offset,
 }
 
 // Writes `data`, which the kernel has at `position`, at the offset `start` of the members.
-void send_write(fuse_req_t request, uint64_t key, std::string_view data, uint64_t position, uint64_t start,
+void send_write(fuse_req_t request, uint64_t key, const Bytes& data, uint64_t position, uint64_t start,
                 const SystemCall& call, bool moves_position = true) {
   MountState& state = get_state(request);
   state.files.at(key).partial_size.reset();
   write_whole_call(request, key, data, position, start, call,
-                   [weak_state = state.weak_from_this(), request, size = data.size(), position, start,
+                   [weak_state = state.weak_from_this(), request, size = data.view.size(), position, start,
                     moves_position, key](const Status& status) {
                      if (weak_state.expired()) return;
                      FileHandle& written = get_state(request).files.at(key);
@@ -221,6 +221,13 @@ void check_partial_size(fuse_req_t request, uint64_t key, uint64_t max_size,
   });
 }
 
+// A request that waits needs a copy of its data, because libfuse reuses the buffer.
+Result<Bytes> copy_request_data(MountState& state, std::string_view data) {
+  return reserve_memory(state.file_system.get_budget(), data.size()).map([&](SharedReservation memory) {
+    return attach_reservation(make_bytes(std::string(data)), std::move(memory));
+  });
+}
+
 void apply_write(fuse_req_t request, const char* data, size_t size, off_t offset,
                  const fuse_file_info* info) {
   MountState& state = get_state(request);
@@ -246,12 +253,14 @@ void apply_write(fuse_req_t request, const char* data, size_t size, off_t offset
   // A file whose attributes the layout implies ignores offsets.
   // At the limit of threads, each inspection would last its whole timeout.
   if (state.file_system.predict_attributes(path) || (start == position && !state.jobs.reserve_thread()))
-    return send_write(request, info->fh, {data, size}, position, start, {});
+    return send_write(request, info->fh, {.view = {data, size}}, position, start, {});
+  const Result<Bytes> bytes = copy_request_data(state, {data, size});
+  if (!bytes) return reply_status(request, forward_error(bytes));
   // RWF_APPEND arrives as a write at the kernel's cached size, as a sequential write does.
   inspect_transfer(
       request, path, position,
       /*needs_position=*/!is_append && (start != position || handle.write_position.has_translation()),
-      [&state, request, key = info->fh, flags = info->flags, copy = std::string(data, size), position,
+      [&state, request, key = info->fh, flags = info->flags, copy = *bytes, position,
        start](const CallerTransfer& transfer) {
         const auto& [kind, call] = transfer;
         if ((flags & O_APPEND) != 0) return send_write(request, key, copy, position, start, call);
@@ -295,8 +304,12 @@ void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t 
                 fuse_file_info* info) {
   if (get_state(request).files.at(info->fh).split_write.written_size == 0)
     return apply_write(request, data, size, offset, info);
-  const auto write_copy = [request, copy = make_bytes(std::string(data, size)), offset, file_info = *info] {
-    apply_write(request, copy.view.data(), copy.view.size(), offset, &file_info);
+  // A part that is already written needs no data, so a full budget does not fail it.
+  const auto write_copy = [request, copy = copy_request_data(get_state(request), {data, size}), size, offset,
+                           file_info = *info] {
+    if (!copy && get_state(request).files.at(file_info.fh).split_write.written_size == 0)
+      return reply_status(request, forward_error(copy));
+    apply_write(request, copy ? copy->view.data() : nullptr, size, offset, &file_info);
   };
   check_written_call(request, *info, offset,
                      make_callback<void>(request, OnInterrupt::kContinue, write_copy));

@@ -15,11 +15,16 @@ void read_caller_memory(MountState& state, std::function<Value()> work, std::fun
   if (!state.jobs.reserve_thread()) return on_done({});
   const auto shared = std::make_shared<SharedValue<Value>>();
   state.jobs.run_job(
-      [shared, work = std::move(work)] {
-        Value result = work();
+      [shared, work = std::move(work)]() mutable {
+        // The job outlives `on_done`, and must not keep a reservation until then.
+        Value result = std::exchange(work, nullptr)();
         shared->update_value([&](Value& value) { value = std::move(result); });
       },
-      kMemoryTimeout, [shared, on_done = std::move(on_done)] { on_done(shared->copy_value()); });
+      kMemoryTimeout, [shared, on_done = std::move(on_done)] {
+        Value result;
+        shared->update_value([&](Value& value) { result = std::move(value); });
+        on_done(std::move(result));
+      });
 }
 
 WriteSource make_write_source(MountState& state, uint64_t key, CallerBuffer rest) {
@@ -87,7 +92,7 @@ uint64_t take_written_size(fuse_req_t request, const fuse_file_info& info, uint6
   return written_size;
 }
 
-void write_whole_call(fuse_req_t request, uint64_t key, std::string_view data, uint64_t position,
+void write_whole_call(fuse_req_t request, uint64_t key, const Bytes& data, uint64_t position,
                       uint64_t start, const SystemCall& call, Callback<void> on_done) {
   MountState& state = get_state(request);
   const OpenFilePointer file = state.files.at(key).file;
@@ -96,22 +101,21 @@ void write_whole_call(fuse_req_t request, uint64_t key, std::string_view data, u
       live_state->files.at(key).split_write = {};
     reply(status);
   };
-  const bool is_whole_call = call.is_write_of_size(data.size());
+  const bool is_whole_call = call.is_write_of_size(data.view.size());
   // A later part can have the same bytes as the first.
   SplitWrite& split = state.files.at(key).split_write;
   const bool may_be_later_part = split.may_continue && (split.call.number < 0 || split.call == call);
   split.may_continue = !is_whole_call;
   split.call = call;
   if (is_whole_call || may_be_later_part || call.number < 0)
-    return file->write(start, data, std::move(on_done));
-  const Bytes copy = make_bytes(std::string(data));
+    return file->write(start, data.view, std::move(on_done));
   read_caller_memory<std::optional<CallerBuffer>>(
       state,
-      [thread = fuse_req_ctx(request)->pid, call, position, copy] {
-        return CallerBuffer::find_rest(thread, call, position, copy.view);
+      [thread = fuse_req_ctx(request)->pid, call, position, data] {
+        return CallerBuffer::find_rest(thread, call, position, data.view);
       },
-      [&state, key, file, start, copy, on_done = std::move(on_done)](std::optional<CallerBuffer> rest) {
-        file->write_from_source(start, copy.view,
+      [&state, key, file, start, data, on_done = std::move(on_done)](std::optional<CallerBuffer> rest) {
+        file->write_from_source(start, data.view,
                                 rest ? make_write_source(state, key, std::move(*rest)) : WriteSource(),
                                 on_done);
       });
