@@ -80,6 +80,7 @@ FileSystem::~FileSystem() = default;
 const std::shared_ptr<MemoryBudget>& FileSystem::get_budget() const { return context_->service.get_budget(); }
 
 Result<FileSystem::Route> FileSystem::route_path(std::string_view text) {
+  context_->read_aheads.release_expired_buffers();
   auto memory = reserve_memory(get_budget(), estimate_path_bytes(text));
   Result<Path> path = memory ? parse_path(text) : forward_error(memory);
   if (!path) return forward_error(path);

@@ -38,6 +38,7 @@ class MemberFile final : public GeneratedFile {
 
   void read(uint64_t offset, uint64_t size, Callback<ChunkedContent> on_done) override {
     if (size == 0) return on_done(ChunkedContent());
+    group_.get_read_aheads().release_expired_buffers();
     if (!unsent_part_status_) return on_done(forward_error(unsent_part_status_));
     if (report_cursor_) return on_done(read_report(offset, size));
     if (!is_single_real_file()) return GeneratedFile::read(offset, size, std::move(on_done));
@@ -64,6 +65,7 @@ class MemberFile final : public GeneratedFile {
       return on_done(make_error(EINVAL, "offset={} applies only to reads, and this write is at offset {}",
                                 traits_.min_write_offset, offset));
     }
+    group_.get_read_aheads().release_expired_buffers();
     WriteSource rest = may_be_real() ? source : WriteSource();
     rest.is_joined = (rest.size == 0 && data.size() <= kMaxSourceBytes) ||
                      (has_real_file_flag(O_APPEND) && data.size() + rest.size <= get_max_joined_bytes());
@@ -229,6 +231,7 @@ class MemberFile final : public GeneratedFile {
         return fetch_range(offset, size, min_fetch_size, on_done);
       }
       if (chunks) chunks->front() = read_ahead_.store_bytes(offset, size, chunks->front());
+      if (read_ahead_.has_buffer()) group_.get_read_aheads().add_reader({self, &read_ahead_});
       on_done(std::move(chunks));
     });
   }

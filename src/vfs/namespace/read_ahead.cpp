@@ -34,6 +34,10 @@ Bytes ReadAhead::store_bytes(uint64_t offset, uint64_t size, Bytes content) {
   return take_prefix(size);
 }
 
+void ReadAhead::release_expired_buffer() {
+  if (std::chrono::steady_clock::now() > expiry_) buffer_ = {};
+}
+
 Bytes ReadAhead::take_prefix(uint64_t size) {
   Bytes prefix{buffer_.view.substr(0, size), buffer_.owner};
   buffer_.view.remove_prefix(prefix.view.size());
@@ -41,6 +45,14 @@ Bytes ReadAhead::take_prefix(uint64_t size) {
   next_offset_ += prefix.view.size();
   sequential_byte_count_ += prefix.view.size();
   return prefix;
+}
+
+void ReadAheadSet::release_expired_buffers() {
+  std::erase_if(readers_, [](const std::weak_ptr<ReadAhead>& weak_reader) {
+    const std::shared_ptr<ReadAhead> reader = weak_reader.lock();
+    if (reader) reader->release_expired_buffer();
+    return !reader || !reader->has_buffer();
+  });
 }
 
 }  // namespace tgfs

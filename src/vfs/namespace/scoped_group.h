@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "vfs/namespace/read_ahead.h"
 #include "vfs/namespace/result_store.h"
 
 namespace tgfs {
@@ -14,6 +15,7 @@ struct FileContext {
 
   GroupService& service;
   ResultStore results;
+  ReadAheadSet read_aheads;
   uint64_t ended_write_count = 0;  // Of the writes that may have changed a real file.
 };
 
@@ -32,6 +34,7 @@ class ScopedGroup {
   GroupHandle get_handle() const { return handle_; }
   GroupService& get_service() const { return context_.lock()->service; }
   ResultStore& get_results() const { return context_.lock()->results; }
+  ReadAheadSet& get_read_aheads() const { return context_.lock()->read_aheads; }
   uint64_t get_ended_write_count() const { return context_.lock()->ended_write_count; }
   void record_write_end() const { ++context_.lock()->ended_write_count; }
 
