@@ -106,6 +106,10 @@ class Follower {
     if (const Status status = discard_write_report(); !status) return forward_error(status);
     Result<GroupReport> report = read_report(file_);
     if (!report) return report;
+    if (member_sets_.empty()) {
+      for (const char* outcome : {"ok", "failed", "timed_out", "unknown", "omitted"})
+        member_sets_.push_back(report->get_members(outcome));
+    }
     // An omitted batch is not acknowledged, so the next read returns it again.
     const std::string omitted = report->get_members("omitted");
     std::erase_if(report->problems, [&](const Problem& problem) { return problem.members == omitted; });
@@ -128,6 +132,17 @@ class Follower {
 
   bool has_nodes() const { return released_nodes_.size() < member_count_; }
 
+  // Returns the folded names of the nodes that are not released.
+  std::string format_nodes() const {
+    std::vector<std::string> names;
+    for (const std::string& members : member_sets_) {
+      std::ranges::copy_if(client::expand_set(members).value_or(std::vector<std::string>()),
+                           std::back_inserter(names),
+                           [this](const std::string& name) { return !released_nodes_.contains(name); });
+    }
+    return fold_names(names);
+  }
+
   Result<std::string> format_new_lines(const GroupReport& report) {
     std::vector<ContentClass> batches = report.get_classes();
     for (ContentClass& batch : batches) {
@@ -144,6 +159,7 @@ class Follower {
     constexpr size_t kNodesPerWrite = 1024;
     std::vector<std::string> resumed_nodes;
     member_count_ = nodes.size();
+    member_sets_ = {fold_names(nodes)};
     while (!nodes.empty()) {
       std::string data = fmt::format("{}\n", ++round_);
       size_t node_count = 0;
@@ -275,6 +291,7 @@ class Follower {
   bool has_more_ = false;
   bool has_write_report_ = false;  // That has yet to be read.
   uint64_t member_count_ = UINT64_MAX;
+  std::vector<std::string> member_sets_;  // A partition of the members.
   std::string absent_nodes_;
   std::map<std::string, std::vector<std::string>> names_by_gap_;
   std::set<std::string> released_nodes_;
@@ -283,23 +300,16 @@ class Follower {
   std::map<uint64_t, std::vector<std::string>> received_names_by_round_;
 };
 
-// A restarted node server has left its group, so it gets a new one. A node that this open misses stays with
-// `follower`, whose next poll tries again.
-Status reopen_restarted_nodes(client::Session& session, const std::string& path, const GroupReport& report,
-                              Follower& follower, std::list<Follower>& followers, LogPositions& positions) {
-  // The node's file system has the same error for a file that another host has removed.
-  const auto problem = std::ranges::find_if(report.problems, [](const Problem& candidate) {
-    return candidate.error_name == "ESTALE" &&
-           candidate.message.find(std::strerror(ESTALE)) == std::string::npos;
-  });
-  if (problem == report.problems.end()) return {};
+// Gives `members` a new group. A node that this open misses stays with `follower`, whose next poll tries again.
+Status reopen_nodes(client::Session& session, const std::string& path, const std::string& members,
+                    Follower& follower, std::list<Follower>& followers, LogPositions& positions) {
   const size_t options_index = path.find(':');
-  auto file = session.open_file(fmt::format("nodes/@{}{}", problem->members, path.substr(options_index)),
+  auto file = session.open_file(fmt::format("nodes/@{}{}", members, path.substr(options_index)),
                                 O_RDWR | O_CREAT);
-  if (!file) return {};
+  if (!file) return file.error().code == ENOTCONN ? forward_error(file) : Status();
   Follower successor(std::move(*file), /*should_follow=*/true, positions);
   const Result<std::vector<std::string>> nodes =
-      client::expand_set(problem->members).and_then([&](const auto& names) {
+      client::expand_set(members).and_then([&](const auto& names) {
         return successor.resume_nodes(names);
       });
   if (!nodes) return forward_error(nodes);
@@ -308,6 +318,27 @@ Status reopen_restarted_nodes(client::Session& session, const std::string& path,
   followers.push_back(std::move(successor));
   print_diagnostic(fold_names(*nodes) + ": following again");
   return {};
+}
+
+// A restarted node server has left its group.
+Status reopen_restarted_nodes(client::Session& session, const std::string& path, const GroupReport& report,
+                              Follower& follower, std::list<Follower>& followers, LogPositions& positions) {
+  // The node's file system has the same error for a file that another host has removed.
+  const auto problem = std::ranges::find_if(report.problems, [](const Problem& candidate) {
+    return candidate.error_name == "ESTALE" &&
+           candidate.message.find(std::strerror(ESTALE)) == std::string::npos;
+  });
+  if (problem == report.problems.end()) return {};
+  return reopen_nodes(session, path, problem->members, follower, followers, positions);
+}
+
+// The library refuses a file after a write that a paused front end did not answer.
+Status replace_unusable_group(client::Session& session, const std::string& path, Follower& follower,
+                              std::list<Follower>& followers, LogPositions& positions) {
+  return reopen_nodes(session, path, follower.format_nodes(), follower, followers, positions).map([&] {
+    if (!follower.has_nodes()) return;
+    follower.print_problems({.problems = {{.members = follower.format_nodes(), .error_name = "ENOTCONN", .message = "no answer to a new open; retrying"}}});
+  });
 }
 
 // Sleeps for `interval`. If the reader of the output has exited, ends the process as the next write would.
@@ -350,6 +381,8 @@ Result<ExitStatus> run_tail(client::Session& session, const TailArguments& argum
   bool is_first_read = true;
   const auto poll_follower = [&](Follower& follower) -> Status {
     Result<GroupReport> report = follower.read_batches();
+    if (!report && report.error().code == ENOTCONN && arguments.should_follow)
+      return replace_unusable_group(session, *path, follower, followers, positions);
     if (!report) return forward_error(report);
     Status status = follower.format_new_lines(*report).and_then([&](const std::string& lines) {
       return arguments.should_follow ? print_while_polling(lines, followers, arguments.interval)
@@ -361,7 +394,9 @@ Result<ExitStatus> run_tail(client::Session& session, const TailArguments& argum
     follower.print_problems(*report);
     is_complete &= report->problems.empty();
     if (!arguments.should_follow) return follower.has_more() ? follower.acknowledge_batches() : Status();
-    return follower.acknowledge_batches().and_then(
+    status = follower.acknowledge_batches();
+    if (!status && status.error().code == ENOTCONN) return {};  // The next read has the same error.
+    return status.and_then(
         [&] { return reopen_restarted_nodes(session, *path, *report, follower, followers, positions); });
   };
   for (bool was_refused = false;;) {
