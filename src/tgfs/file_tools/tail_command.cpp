@@ -300,18 +300,17 @@ class Follower {
   std::map<uint64_t, std::vector<std::string>> received_names_by_round_;
 };
 
-// Gives `members` a new group. A node that this open misses stays with `follower`, whose next poll tries again.
+// Gives `members` a new group. A node that this open misses stays with `follower`, whose next poll tries
+// again.
 Status reopen_nodes(client::Session& session, const std::string& path, const std::string& members,
                     Follower& follower, std::list<Follower>& followers, LogPositions& positions) {
   const size_t options_index = path.find(':');
-  auto file = session.open_file(fmt::format("nodes/@{}{}", members, path.substr(options_index)),
-                                O_RDWR | O_CREAT);
+  auto file =
+      session.open_file(fmt::format("nodes/@{}{}", members, path.substr(options_index)), O_RDWR | O_CREAT);
   if (!file) return file.error().code == ENOTCONN ? forward_error(file) : Status();
   Follower successor(std::move(*file), /*should_follow=*/true, positions);
   const Result<std::vector<std::string>> nodes =
-      client::expand_set(members).and_then([&](const auto& names) {
-        return successor.resume_nodes(names);
-      });
+      client::expand_set(members).and_then([&](const auto& names) { return successor.resume_nodes(names); });
   if (!nodes) return forward_error(nodes);
   if (nodes->empty()) return {};
   follower.release_nodes(*nodes);
@@ -337,7 +336,9 @@ Status replace_unusable_group(client::Session& session, const std::string& path,
                               std::list<Follower>& followers, LogPositions& positions) {
   return reopen_nodes(session, path, follower.format_nodes(), follower, followers, positions).map([&] {
     if (!follower.has_nodes()) return;
-    follower.print_problems({.problems = {{.members = follower.format_nodes(), .error_name = "ENOTCONN", .message = "no answer to a new open; retrying"}}});
+    follower.print_problems({.problems = {{.members = follower.format_nodes(),
+                                           .error_name = "ENOTCONN",
+                                           .message = "no answer to a new open; retrying"}}});
   });
 }
 

@@ -139,7 +139,8 @@ void read_file(fuse_req_t request, fuse_ino_t /*id*/, size_t size, off_t offset,
   MountState& state = get_state(request);
   // Only a read into the page cache, for sendfile or mmap, has no lock owner. It needs the file's size.
   if (const Inode& inode = *state.files.at(info->fh).inode;
-      info->lock_owner == 0 && (is_generated_file(inode.status) || inode.has_nominal_size || state.files.at(info->fh).file->has_group_size())) {
+      info->lock_owner == 0 && (is_generated_file(inode.status) || inode.has_nominal_size ||
+                                state.files.at(info->fh).file->has_group_size())) {
     fuse_reply_err(request, EINVAL);
     return;
   }
@@ -177,31 +178,30 @@ void send_write(fuse_req_t request, uint64_t key, const Bytes& data, uint64_t po
                 const SystemCall& call, bool moves_position = true) {
   MountState& state = get_state(request);
   state.files.at(key).partial_size.reset();
-  write_whole_call(request, key, data, position, start, call,
-                   [weak_state = state.weak_from_this(), request, size = data.view.size(), position, start,
-                    moves_position, key](const Status& status) {
-                     if (weak_state.expired()) return;
-                     FileHandle& written = get_state(request).files.at(key);
-                     if (status) {
-                       const uint64_t call_size = size + written.split_write.written_size;
-                       if ((written.flags & O_APPEND) != 0 &&
-                           written.write_position.find_distance_from_end(position) == uint64_t{0})
-                         written.write_position.record_append(position, call_size);
-                       // The file position lags until the last part, and stays so if a signal kills the
-                       // caller first.
-                       if (moves_position)
-                         written.write_position.record_write(position + size, start + call_size);
-                       written.split_write.write_end =
-                           moves_position ? std::optional(start + call_size) : std::nullopt;
-                       fuse_reply_write(request, size);
-                       return;
-                     }
-                     // Some members may have the data, and the next write may repeat it or follow it.
-                     written.has_unread_report = written.file->has_pending_report() && !written.file->is_complete();
-                     if (moves_position && written.has_unread_report)
-                       written.write_position.record_write(position, kAmbiguousOffset);
-                     reply_status(request, status);
-                   });
+  write_whole_call(
+      request, key, data, position, start, call,
+      [weak_state = state.weak_from_this(), request, size = data.view.size(), position, start, moves_position,
+       key](const Status& status) {
+        if (weak_state.expired()) return;
+        FileHandle& written = get_state(request).files.at(key);
+        if (status) {
+          const uint64_t call_size = size + written.split_write.written_size;
+          if ((written.flags & O_APPEND) != 0 &&
+              written.write_position.find_distance_from_end(position) == uint64_t{0})
+            written.write_position.record_append(position, call_size);
+          // The file position lags until the last part, and stays so if a signal kills the
+          // caller first.
+          if (moves_position) written.write_position.record_write(position + size, start + call_size);
+          written.split_write.write_end = moves_position ? std::optional(start + call_size) : std::nullopt;
+          fuse_reply_write(request, size);
+          return;
+        }
+        // Some members may have the data, and the next write may repeat it or follow it.
+        written.has_unread_report = written.file->has_pending_report() && !written.file->is_complete();
+        if (moves_position && written.has_unread_report)
+          written.write_position.record_write(position, kAmbiguousOffset);
+        reply_status(request, status);
+      });
 }
 
 // Calls `on_done` unless a member is larger than `max_size`, which the caller may have derived from
@@ -283,7 +283,8 @@ void apply_write(fuse_req_t request, const char* data, size_t size, off_t offset
         }
         // A sequential write at an assumed size is ambiguous, unless that is 0, the position after the open.
         const bool is_positioned = kind == TransferKind::kPositioned;
-        if (is_positioned && inspected.write_position.is_hole_start(position) && !inspected.split_write.may_continue)
+        if (is_positioned && inspected.write_position.is_hole_start(position) &&
+            !inspected.split_write.may_continue)
           return reply_status(request, make_error(ESPIPE, "the members have no common size"));
         if (inspected.partial_size == position && (is_positioned || start == 0)) {
           return check_partial_size(request, key, position, [=] {

@@ -175,11 +175,13 @@ void get_attributes(fuse_req_t request, const InodePointer& inode, fuse_file_inf
   if (!is_open) return state.file_system.stat_path(inode->path, reply);
   // The path may lead to another file by now.
   const bool may_be_upload = !inode->status.version && inode->path.find("/upload/") != std::string::npos;
-  handle->second.file->read_version([reply, may_be_upload, last_status = inode->status](const Result<FileVersion>& version) {
-    // A file of `upload/` cannot be read, and has no version.
-    if (!version && version.error().code != EINVAL && (version.error().code != EACCES || !may_be_upload)) return reply(forward_error(version));
-    reply(version ? FileStatus{last_status.attributes, version->size, {}, *version} : last_status);
-  });
+  handle->second.file->read_version(
+      [reply, may_be_upload, last_status = inode->status](const Result<FileVersion>& version) {
+        // A file of `upload/` cannot be read, and has no version.
+        if (!version && version.error().code != EINVAL && (version.error().code != EACCES || !may_be_upload))
+          return reply(forward_error(version));
+        reply(version ? FileStatus{last_status.attributes, version->size, {}, *version} : last_status);
+      });
 }
 
 void check_access(fuse_req_t request, const InodePointer& inode, int mask) {

@@ -20,7 +20,8 @@ void read_caller_memory(MountState& state, std::function<Value()> work, std::fun
         Value result = std::exchange(work, nullptr)();
         shared->update_value([&](Value& value) { value = std::move(result); });
       },
-      kMemoryTimeout, [shared, on_done = std::move(on_done)] {
+      kMemoryTimeout,
+      [shared, on_done = std::move(on_done)] {
         Value result;
         shared->update_value([&](Value& value) { result = std::move(value); });
         on_done(std::move(result));
@@ -92,8 +93,8 @@ uint64_t take_written_size(fuse_req_t request, const fuse_file_info& info, uint6
   return written_size;
 }
 
-void write_whole_call(fuse_req_t request, uint64_t key, const Bytes& data, uint64_t position,
-                      uint64_t start, const SystemCall& call, Callback<void> on_done) {
+void write_whole_call(fuse_req_t request, uint64_t key, const Bytes& data, uint64_t position, uint64_t start,
+                      const SystemCall& call, Callback<void> on_done) {
   MountState& state = get_state(request);
   const OpenFilePointer file = state.files.at(key).file;
   on_done = [weak_state = state.weak_from_this(), key, reply = std::move(on_done)](const Status& status) {

@@ -19,7 +19,7 @@ uint64_t take_written_size(fuse_req_t request, const fuse_file_info& info, uint6
 
 // Writes `data`, which the kernel has at `position`, at the offset `start` of the members. Adds the rest of
 // `call` if that is known, for which `data` needs an owner.
-void write_whole_call(fuse_req_t request, uint64_t key, const Bytes& data, uint64_t position,
-                      uint64_t start, const SystemCall& call, Callback<void> on_done);
+void write_whole_call(fuse_req_t request, uint64_t key, const Bytes& data, uint64_t position, uint64_t start,
+                      const SystemCall& call, Callback<void> on_done);
 
 }  // namespace tgfs::fuse

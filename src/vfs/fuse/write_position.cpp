@@ -42,7 +42,8 @@ void WritePosition::record_append(uint64_t position, uint64_t size) {
   if (unverified_appends_ && unverified_appends_->second == position) {
     unverified_appends_->second += size;
   } else {
-    unverified_appends_ = is_size_verified_ ? std::nullopt : std::optional(std::pair(position, position + size));
+    unverified_appends_ =
+        is_size_verified_ ? std::nullopt : std::optional(std::pair(position, position + size));
   }
 }
 

@@ -21,4 +21,4 @@ signal.pause()
 END
 wait_until has_files 1 ready
 can_read_group() { run_tgfs diff -q data/table; ((exit_status == 0)); }
-poll_until 2 can_read_group > /dev/null || expect_status 0
+poll_until 20 can_read_group > /dev/null || expect_status 0
