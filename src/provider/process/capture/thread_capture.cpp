@@ -17,6 +17,9 @@ constexpr int kMaxPauseCount = 1000;
 // Until then, the attempts that a thread's wake-up has ended do not count toward that limit: brief sleeps end
 // most.
 constexpr Duration kWakeupRetryTime = std::chrono::seconds(4);
+// One thread that keeps sleeping ends the round of a shared tracer again and again.
+constexpr Duration kSharedTracerTimeout = std::chrono::milliseconds(100);
+constexpr size_t kMaxConcurrentTracerCount = 32;
 // Bounds the memory of the copies.
 constexpr size_t kMaxConcurrentThreadCount = 64;
 
@@ -150,22 +153,25 @@ Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid
   int pause_count = 0;
   for (int attempt = 0; attempt == 0 || Clock::now() < deadline; ++attempt) {
     if ((Clock::now() < retry_end_time ? pause_count : attempt) >= kMaxPauseCount) break;
+    const size_t count = add_threads();
+    const TimePoint attempt_deadline =
+        attempt == 0 && count > 1 && count <= kMaxConcurrentTracerCount ? std::min(deadline, Clock::now() + kSharedTracerTimeout) : deadline;
     std::vector<SnapshotTaker*> paused;
     const auto pause_thread = [&](size_t index) -> StepTask<Status> {
       SnapshotTaker& taker = std::next(takers.begin(), static_cast<ptrdiff_t>(index))->second;
-      taker.options = {.needs_stop = true, .needs_all_registers = attempt > 1, .deadline = deadline};
+      taker.options = {.needs_stop = true, .needs_all_registers = attempt > 1, .outlasts_short_sleeps = attempt > 0, .deadline = attempt_deadline};
       auto task = taker.take_snapshot();
       while (const NextStep time = task.advance()) co_yield *time;
       co_return ignore_exit(task.take_result().map([&] { paused.push_back(&taker); }));
     };
-    const size_t count = add_threads();
     // A thread that fails to stop must wait for the exit of its tracer, so later attempts share none.
-    Status status = run_concurrently(count, attempt == 0 ? SIZE_MAX : 1, pause_thread).take_result();
+    Status status = run_concurrently(count, attempt == 0 ? SIZE_MAX : kMaxConcurrentTracerCount, pause_thread).take_result();
     const bool is_consistent = status && add_threads() == count && read();
     const bool is_paused = status && std::ranges::all_of(paused, &SnapshotTaker::is_still_paused);
     pause_count += is_paused ? 1 : 0;
     for (SnapshotTaker* taker : paused) taker->advance_release();
     for (SnapshotTaker* taker : paused) run_steps([&] { return taker->advance_release(); });
+    if (!status && status.error().code == ETIMEDOUT && attempt_deadline < deadline) continue;
     if (!status || (is_consistent && is_paused)) return status;
   }
   return make_error(EAGAIN, "the process changed the values during each attempt to read them");

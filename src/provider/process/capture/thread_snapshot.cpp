@@ -62,7 +62,8 @@ StepTask<Status> SnapshotTaker::take_snapshot() {
       is_complete = record->was_sampled = !timer_ || copy_sample();
       timer_.reset();
     } else if (stop_) {
-      co_yield kImmediately;  // The caller's other tasks join the same tracer.
+      // The caller's other tasks join the same tracer.
+      if (!options.outlasts_short_sleeps) co_yield kImmediately;
       while (stop_->poll_state() == ThreadStop::State::kWaiting && Clock::now() < attempt_deadline)
         co_yield stop_->get_next_poll_time();
       is_complete = copy_stopped_thread();
@@ -152,6 +153,7 @@ Result<bool> SnapshotTaker::start_attempt() {
   const Duration polling_time = wakes_often ? kSleepPollingTime : Duration();
   std::optional<BlockedContext>& context = snapshot.blocked_context;
   if (thread.state != 'R' || wakes_often) context = read_blocked_context(process_, thread_id_, polling_time);
+  if (thread.state == 'R' && context && options.outlasts_short_sleeps) thread.state = 'S';
   if (thread.state == 'R' && !context && request_sample()) return false;
   if (thread.tracer_id != 0 && !is_debugger(thread.tracer_id)) return false;
   if (thread.tracer_id != 0) return make_error(EPERM, "the thread has a tracer");
@@ -305,7 +307,7 @@ Result<bool> SnapshotTaker::start_stop(int signal_number) {
   if (options.forbids_stop) return make_error(ECANCELED, "the thread needs a stop");
   stop_.emplace(StopRequest{process_.shared_from_this(), thread_id_, std::move(timer), signal_number,
                             snapshot.blocked_context, options.keeps_registers,
-                            std::clamp(2 * (attempt_time - creation_time_), kFirstPause, kMaxPause)});
+                            std::clamp(2 * (attempt_time - creation_time_), kFirstPause, kMaxPause), options.outlasts_short_sleeps});
   return false;
 }
 

@@ -34,6 +34,7 @@ struct CaptureOptions {
   bool needs_all_registers = false;
   bool forbids_stop = false;    // Fails with ECANCELED instead.
   bool defers_release = false;  // Stopped threads may resume just after the capture has finished.
+  bool outlasts_short_sleeps = false;  // See StopRequest. Such a stop shares no tracer.
   TimePoint deadline = kNever;
 };
 

@@ -15,6 +15,7 @@
 #include "base/common/event_count.h"
 #include "base/common/polling_round.h"
 #include "base/common/thread_pool.h"
+#include "provider/arch/system_calls.h"
 #include "provider/process/capture/stop_hazards.h"
 #include "provider/process/helper_process.h"
 #include "provider/process/stop_state.h"
@@ -36,6 +37,7 @@ constexpr Duration kFirstCheckDelay = 150us;
 constexpr Duration kStopTimeout = 5s;
 // For a thread whose signal is no longer pending. It is about to stop, unless it has accepted the signal.
 constexpr Duration kDeliveryTimeout = 500ms;
+constexpr Duration kMaxShortSleep = 2ms;
 constexpr std::chrono::nanoseconds kPollInterval = 5ms;
 // The tracer shares a HelperMutex with the node server, so it blocks if that is paused while it holds it.
 constexpr timeval kStallCheckInterval{.tv_usec = 200'000};
@@ -91,7 +93,10 @@ class Tracee : private StopRequest {
     if (state != State::kWaiting) return;
     if (timer && !(process->has_thread(thread_id) && timer->arm(signal_number))) return abandon();
     if (timer && !expected_context) return;
-    if (!is_in_context(*process, thread_id, expected_context)) return cancel_stop();
+    if (!is_in_context(*process, thread_id, expected_context)) {
+      if (!timer || !outlasts_short_sleeps) cancel_stop();
+      return;
+    }
     ptrace(PTRACE_INTERRUPT, thread_id, nullptr, nullptr);
     deadline_ = Clock::now() + kStopTimeout;
   }
@@ -136,6 +141,7 @@ class Tracee : private StopRequest {
     if (may_have_mark_) process->adopt_wakeup_mark(thread_id);
   }
 
+  using StopRequest::outlasts_short_sleeps;
   std::atomic<bool> was_detached = false;  // By force_detach, so the thread runs even in kStopped.
   // Only the tracer changes it. The thread stays in kEnding if it is abandoned.
   std::atomic<State> state = State::kWaiting;
@@ -203,12 +209,21 @@ class Tracee : private StopRequest {
     // The thread has blocked the signal since it was chosen, and stops as soon as it unblocks it.
     if ((status->pending_signals & signal) != 0 || status->state == 't') return;
     if (deadline_ == kNever) {
-      if (status->state != 'R' || (status->blocked_signals & signal) != 0) cancel_stop();
+      if ((status->state != 'R' && !is_in_short_sleep(*status)) || (status->blocked_signals & signal) != 0) cancel_stop();
     } else if (status->state != 'R') {
       abandon();
     } else if (timer) {
       deadline_ = std::min(deadline_, Clock::now() + kDeliveryTimeout);
     }
+  }
+
+  // An ignored signal wakes a traced thread, so its call must be one that the kernel resumes.
+  bool is_in_short_sleep(const ThreadStatus& status) {
+    if (!outlasts_short_sleeps || status.state != 'S') return false;
+    if (std::exchange(sleep_count_, status.sleep_count) != status.sleep_count) sleep_time_ = Clock::now();
+    const auto context = read_blocked_context(*process, thread_id);
+    return Clock::now() < sleep_time_ + kMaxShortSleep &&
+           (!context || arch::is_exactly_resumable(context->system_call.value_or(UINT64_MAX), context->registers));
   }
 
   void cancel_stop() {
@@ -240,6 +255,8 @@ class Tracee : private StopRequest {
   // Of the pause. Before that, it is set once a stop is pending. That stop is awaited, to repair an
   // interrupted system call or suppress the timer's signal.
   TimePoint deadline_ = kNever;
+  uint64_t sleep_count_ = 0;
+  TimePoint sleep_time_;  // When that count was first seen.
   int intercepted_signal_ = 0;
   std::unique_ptr<UserModeTimer> closed_timer_;
   std::atomic<bool> may_have_mark_ = false;
@@ -333,13 +350,15 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
   void serve_tracees() {
     const TimePoint start_time = Clock::now();
     TimePoint check_time = start_time + kFirstCheckDelay;
+    // Many such tracers run at once, and would take the CPU from their threads.
+    const Duration max_delay = tracees_.front().outlasts_short_sleeps ? 3000us : 500us;
     for (size_t reported_count = tracees_.size();;) {
       is_stalled_ = false;
       const uint32_t release_count = releases.get_count();
       const TimePoint now = Clock::now();
       const Duration interval = (now - start_time) / 2;
       const bool is_check_due = now >= check_time;
-      if (is_check_due) check_time = now + std::clamp<Duration>(interval, kFirstCheckDelay, 1ms);
+      if (is_check_due) check_time = now + std::clamp<Duration>(interval, kFirstCheckDelay, 2 * max_delay);
       for (Tracee& tracee : tracees_) tracee.advance(now, is_check_due);
       // An abandoned thread stays seized until the tracer exits, and a signal that it ignores would wake it.
       if (is_check_due && count_tracees(State::kEnding) > 0)
@@ -350,7 +369,7 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
           std::exchange(reported_count, waiting_count) != waiting_count)
         end_polling_rounds();
       // A thread may be waiting for the tracer's CPU, so the wait is a sleep.
-      const Duration delay = waiting_count > 0 ? std::clamp<Duration>(interval, 20us, 500us) : kPollInterval;
+      const Duration delay = waiting_count > 0 ? std::clamp<Duration>(interval, 20us, max_delay) : kPollInterval;
       releases.wait_for_event(release_count, Clock::now() + delay);
     }
   }

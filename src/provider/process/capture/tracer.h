@@ -19,6 +19,7 @@ struct StopRequest {
   std::optional<BlockedContext> expected_context;  // Empty for a running thread.
   bool needs_vector_registers = false;
   Duration max_pause{};
+  bool outlasts_short_sleeps = false;  // The timer stays armed until the thread sleeps for longer.
 };
 
 struct StopResult {
