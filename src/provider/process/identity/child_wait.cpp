@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "base/common/digest.h"
 #include "provider/process/capture/thread_state.h"
 #include "provider/process/evidence/call_types.h"
 
@@ -32,7 +33,7 @@ bool is_notified_of_exits(const Process& process, pid_t thread_id) {
          std::ranges::any_of(list_ids(process.get_pinned_path("fd").c_str()).value_or(no_ids), is_pidfd);
 }
 
-ChildWait classify_call(const BlockedContext& context, unwind::Memory& memory) {
+ChildWait classify_call(const BlockedContext& context, unwind::Memory& memory, uint64_t& long_wait_digest) {
   // During this call, the mask in /proc lacks the awaited signals.
   if (context.system_call == SYS_rt_sigtimedwait) return ChildWait::kPossible;
   std::array<uint64_t, 6> arguments{};
@@ -44,7 +45,13 @@ ChildWait classify_call(const BlockedContext& context, unwind::Memory& memory) {
       type->shape == Shape::kFutex
           ? arguments[3] != 0  // Its timeout.
           : read_call_timeout_ms(memory, *type, arguments).value_or(UINT64_MAX) <= kMaxPollingIntervalMs;
-  if (is_polling) return ChildWait::kPossible;
+  // A stop overwrites the timeout of `sleep` or `select` with the remaining time.
+  const uint64_t digest =
+      compute_digest(fmt::format("{} {}", context.registers[unwind::kStackPointer].value_or(0),
+                                 fmt::join(arguments, " ")))
+          .low;
+  if (is_polling && digest != long_wait_digest) return ChildWait::kPossible;
+  long_wait_digest = digest;
   const bool is_input =
       type->number == SYS_read || type->shape == Shape::kPoll || type->shape == Shape::kSelect;
   return is_input ? ChildWait::kInput : ChildWait::kNone;
@@ -52,7 +59,7 @@ ChildWait classify_call(const BlockedContext& context, unwind::Memory& memory) {
 
 }  // namespace
 
-ChildWait read_child_wait(const Process& process, pid_t thread_id, const ProcessInfo& info,
+ChildWait read_child_wait(const Process& process, pid_t thread_id, ProcessInfo& info,
                           unwind::Memory* memory) {
   // A kernel without CONFIG_PROC_CHILDREN has no file `children`.
   if (info.stat.thread_count == 1 && process.read_thread_file(thread_id, "children") == "")
@@ -64,8 +71,8 @@ ChildWait read_child_wait(const Process& process, pid_t thread_id, const Process
   const auto context = read_blocked_context(process, thread_id);
   if (is_waiting_for_exit(context)) return ChildWait::kExit;
   if (info.library != CommunicationLibrary::kNone) return ChildWait::kNone;
-  return !context || is_notified_of_exits(process, thread_id) ? ChildWait::kPossible
-                                                              : classify_call(*context, *memory);
+  if (!context || is_notified_of_exits(process, thread_id)) return ChildWait::kPossible;
+  return classify_call(*context, *memory, info.long_wait_digest);
 }
 
 }  // namespace tgfs::process

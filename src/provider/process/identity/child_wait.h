@@ -7,8 +7,7 @@
 namespace tgfs::process {
 
 // `thread_id` is the process's first live thread. `info` has its `stat` and `library`. `memory` is null if
-// Yama denies it.
-ChildWait read_child_wait(const Process& process, pid_t thread_id, const ProcessInfo& info,
-                          unwind::Memory* memory);
+// Yama denies it. Updates `info.long_wait_digest`.
+ChildWait read_child_wait(const Process& process, pid_t thread_id, ProcessInfo& info, unwind::Memory* memory);
 
 }  // namespace tgfs::process

@@ -53,6 +53,7 @@ struct ProcessInfo {
   std::map<Launcher, RangeSet> local_ranks;  // See EnvironmentClaims.
   CommunicationLibrary library = CommunicationLibrary::kNone;
   ChildWait child_wait = ChildWait::kNone;
+  uint64_t long_wait_digest = 0;          // Of the registers of the last call that was too long for polling.
   std::set<std::string> output_channels;  // The pipes and terminals that are its standard output and error.
   uint64_t network_namespace = 0;
   // /proc/PID/pagemap of a launcher or a process with claims, if readable. It stays bound to one address
