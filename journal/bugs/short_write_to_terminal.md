@@ -6,7 +6,7 @@
 
 **Cause.** Linux checks for a signal after each 2 KiB of such a write. Only pipes and sockets counted as channels.
 
-**Fix.** Writes that average over 2 KiB count as a possible transfer beside a terminal that was written recently. That alone cost
+**Fix.** Writes of over 2 KiB count as a possible transfer beside a terminal that was written recently. That alone cost
 the stack of an Open MPI rank that broadcasts over TCP, so a process whose TCP traffic can account for the bytes is exempt. Its
 writes can still be short, as can one large write among many small ones: /proc has no count for each descriptor.
 

@@ -1,6 +1,7 @@
 #include "provider/arch/user_registers.h"
 
 #include <elf.h>
+#include <sys/ioctl.h>
 #include <sys/ptrace.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -98,8 +99,9 @@ std::optional<VectorRegisters> read_vector_registers(pid_t thread_id) {
 
 void restart_system_call(pid_t thread_id, const UserRegisters& registers) {
   constexpr int64_t kRestartUnlessHandled = -514;  // -ERESTARTNOHAND
-  if (static_cast<int64_t>(registers.general.rax) == -EINTR &&
-      can_end_at_wakeup(registers.general.orig_rax)) {
+  const user_regs_struct& values = registers.general;
+  const bool is_tcdrain = values.orig_rax == SYS_ioctl && values.rsi == TCSBRK && values.rdx != 0;
+  if (static_cast<int64_t>(values.rax) == -EINTR && (can_end_at_wakeup(values.orig_rax) || is_tcdrain)) {
     ptrace(PTRACE_POKEUSER, thread_id, offsetof(user_regs_struct, rax), kRestartUnlessHandled);
   }
 }

@@ -32,6 +32,8 @@ constexpr Duration kMinCpuTimeWithoutTransfer = 20ms;
 // Of a pipe, and of the buffers of stdio and Python.
 constexpr int64_t kPipeCapacity = 64 << 10;
 constexpr int64_t kStreamBufferCapacity = 8 << 10;
+// Of the lines that a rank prints one at a time.
+constexpr int64_t kMaxLineBytes = 512;
 // Every MPI rank has a TCP connection to its launcher.
 constexpr int64_t kMaxLauncherTrafficBytes = 1 << 20;
 
@@ -136,7 +138,7 @@ bool TransferHistory::has_transferred_without_sleep(const Process& process, pid_
   if (read_count > PIPE_BUF && has_descriptor(process, is_device)) has_new_transfer_ = true;
   if (written_count > PIPE_BUF && has_descriptor(process, is_blocking_channel)) has_new_transfer_ = true;
   // A thread that also reads much is exchanging messages through a socket.
-  if (written_count > kTerminalChunkBytes * std::max<int64_t>(call_count, 1) &&
+  if (written_count > kTerminalChunkBytes + std::max<int64_t>(call_count - 1, 0) * kMaxLineBytes &&
       read_count < written_count / 2 &&
       has_descriptor(process, std::bind_front(is_active_terminal, std::cref(process))) &&
       !uses_tcp(process, counters.channel_byte_count))

@@ -154,18 +154,23 @@ Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid
   for (int attempt = 0; attempt == 0 || Clock::now() < deadline; ++attempt) {
     if ((Clock::now() < retry_end_time ? pause_count : attempt) >= kMaxPauseCount) break;
     const size_t count = add_threads();
-    const TimePoint attempt_deadline =
-        attempt == 0 && count > 1 && count <= kMaxConcurrentTracerCount ? std::min(deadline, Clock::now() + kSharedTracerTimeout) : deadline;
+    const TimePoint attempt_deadline = attempt == 0 && count > 1 && count <= kMaxConcurrentTracerCount
+                                           ? std::min(deadline, Clock::now() + kSharedTracerTimeout)
+                                           : deadline;
     std::vector<SnapshotTaker*> paused;
     const auto pause_thread = [&](size_t index) -> StepTask<Status> {
       SnapshotTaker& taker = std::next(takers.begin(), static_cast<ptrdiff_t>(index))->second;
-      taker.options = {.needs_stop = true, .needs_all_registers = attempt > 1, .outlasts_short_sleeps = attempt > 0, .deadline = attempt_deadline};
+      taker.options = {.needs_stop = true,
+                       .needs_all_registers = attempt > 1,
+                       .outlasts_short_sleeps = attempt > 0,
+                       .deadline = attempt_deadline};
       auto task = taker.take_snapshot();
       while (const NextStep time = task.advance()) co_yield *time;
       co_return ignore_exit(task.take_result().map([&] { paused.push_back(&taker); }));
     };
     // A thread that fails to stop must wait for the exit of its tracer, so later attempts share none.
-    Status status = run_concurrently(count, attempt == 0 ? SIZE_MAX : kMaxConcurrentTracerCount, pause_thread).take_result();
+    Status status = run_concurrently(count, attempt == 0 ? SIZE_MAX : kMaxConcurrentTracerCount, pause_thread)
+                        .take_result();
     const bool is_consistent = status && add_threads() == count && read();
     const bool is_paused = status && std::ranges::all_of(paused, &SnapshotTaker::is_still_paused);
     pause_count += is_paused ? 1 : 0;

@@ -307,7 +307,8 @@ Result<bool> SnapshotTaker::start_stop(int signal_number) {
   if (options.forbids_stop) return make_error(ECANCELED, "the thread needs a stop");
   stop_.emplace(StopRequest{process_.shared_from_this(), thread_id_, std::move(timer), signal_number,
                             snapshot.blocked_context, options.keeps_registers,
-                            std::clamp(2 * (attempt_time - creation_time_), kFirstPause, kMaxPause), options.outlasts_short_sleeps});
+                            std::clamp(2 * (attempt_time - creation_time_), kFirstPause, kMaxPause),
+                            options.outlasts_short_sleeps});
   return false;
 }
 

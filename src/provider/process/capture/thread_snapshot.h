@@ -32,8 +32,8 @@ struct CaptureOptions {
   bool needs_stop = false;
   // Also stops a thread that sleeps in a call which the kernel resumes exactly.
   bool needs_all_registers = false;
-  bool forbids_stop = false;    // Fails with ECANCELED instead.
-  bool defers_release = false;  // Stopped threads may resume just after the capture has finished.
+  bool forbids_stop = false;           // Fails with ECANCELED instead.
+  bool defers_release = false;         // Stopped threads may resume just after the capture has finished.
   bool outlasts_short_sleeps = false;  // See StopRequest. Such a stop shares no tracer.
   TimePoint deadline = kNever;
 };

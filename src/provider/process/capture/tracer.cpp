@@ -209,7 +209,8 @@ class Tracee : private StopRequest {
     // The thread has blocked the signal since it was chosen, and stops as soon as it unblocks it.
     if ((status->pending_signals & signal) != 0 || status->state == 't') return;
     if (deadline_ == kNever) {
-      if ((status->state != 'R' && !is_in_short_sleep(*status)) || (status->blocked_signals & signal) != 0) cancel_stop();
+      if ((status->state != 'R' && !is_in_short_sleep(*status)) || (status->blocked_signals & signal) != 0)
+        cancel_stop();
     } else if (status->state != 'R') {
       abandon();
     } else if (timer) {
@@ -223,7 +224,8 @@ class Tracee : private StopRequest {
     if (std::exchange(sleep_count_, status.sleep_count) != status.sleep_count) sleep_time_ = Clock::now();
     const auto context = read_blocked_context(*process, thread_id);
     return Clock::now() < sleep_time_ + kMaxShortSleep &&
-           (!context || arch::is_exactly_resumable(context->system_call.value_or(UINT64_MAX), context->registers));
+           (!context ||
+            arch::is_exactly_resumable(context->system_call.value_or(UINT64_MAX), context->registers));
   }
 
   void cancel_stop() {
@@ -369,7 +371,8 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
           std::exchange(reported_count, waiting_count) != waiting_count)
         end_polling_rounds();
       // A thread may be waiting for the tracer's CPU, so the wait is a sleep.
-      const Duration delay = waiting_count > 0 ? std::clamp<Duration>(interval, 20us, max_delay) : kPollInterval;
+      const Duration delay =
+          waiting_count > 0 ? std::clamp<Duration>(interval, 20us, max_delay) : kPollInterval;
       releases.wait_for_event(release_count, Clock::now() + delay);
     }
   }

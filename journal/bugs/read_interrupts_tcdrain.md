@@ -1,0 +1,11 @@
+# Read interrupts tcdrain
+
+**Found by** an independent tester (a model), on fefe657.
+
+**Symptom.** Without perf events, a read made `tcdrain` fail with `EINTR`.
+
+**Cause.** That `ioctl` was not among the calls that the tracer restarts.
+
+**Fix.** The tracer restarts it.
+
+**Test.** `tests/cases/read_effects/read_interrupts_tcdrain.sh`.
