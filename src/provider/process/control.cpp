@@ -102,6 +102,12 @@ Status check_descriptor_reserve(size_t stop_count) {
 }
 
 Status send_and_log_signal(const Process& process, int signal_number, std::string_view cause) {
+  // A tracer can deliver SIGSTOP.
+  if (process.get_pid() == 1 &&
+      (signal_number == SIGKILL ||
+       (signal_number == SIGSTOP && read_thread_status(process, 1).value_or(ThreadStatus()).tracer_id == 0)))
+    return make_error(EPERM, "Linux discards signal {} for PID 1 of the node server's PID namespace",
+                      signal_number);
   const std::string action = signal_number == SIGCONT   ? "resumed"
                              : signal_number == SIGSTOP ? "stopped"
                                                         : fmt::format("sent signal {} to", signal_number);
@@ -132,6 +138,23 @@ Status ProcessController::apply_command(const ProcessPointer& process, std::stri
     return change_lease(*process, owner, open_owners, std::nullopt);
   return stop_process(process, *signal_number, owner,
                       command->kind == ControlCommand::Kind::kStopFor ? expiry : kNever);
+}
+
+void ProcessController::finish_rank_command(const Process& process, const QualifiedRank& rank,
+                                            std::string_view text) {
+  std::unique_lock lock(mutex_);
+  if (parse_control_command(text).and_then(get_signal_number) != SIGCONT) {
+    if (const auto stop = stops_.find(process.get_key()); stop != stops_.end()) stop->second.rank = rank;
+    return;
+  }
+  std::vector<ProcessPointer> predecessors;
+  for (auto& [key, stop] : stops_) {
+    if (key < process.get_key() && stop.rank == rank && !was_resumed(stop))
+      predecessors.push_back(stop.hold->get_process().shared_from_this());
+  }
+  lock.unlock();
+  for (const ProcessPointer& predecessor : predecessors)
+    std::ignore = send_other_signal(*predecessor, SIGCONT);
 }
 
 Status ProcessController::change_lease(const Process& process, LeaseOwner owner,

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/common/lease_set.h"
+#include "base/common/qualified_rank.h"
 #include "provider/process/capture/thread_state.h"
 #include "provider/process/stop_lease.h"
 #include "provider/process/stop_record.h"
@@ -21,6 +22,9 @@ class ProcessController {
   // the command had no effect.
   Status apply_command(const ProcessPointer& process, std::string_view text, LeaseOwner owner,
                        std::span<const LeaseOwner> open_owners);
+  // Follows a command that `process` got as `rank`. A rank can move to a descendant during its stop, so
+  // `resume` also ends the stops that older processes got as that rank.
+  void finish_rank_command(const Process& process, const QualifiedRank& rank, std::string_view text);
   // Releases the descriptors of the processes that were killed while stopped.
   void remove_exited_processes();
   // Later stops fail: a worker thread may still be applying one, and nothing would resume it.
@@ -57,6 +61,7 @@ class ProcessController {
     // program's.
     int signal_number = 0;
     TimePoint handler_deadline = kNever;
+    std::optional<QualifiedRank> rank;  // Of finish_rank_command.
   };
   struct ExternalStop {
     LeaseSet leases;

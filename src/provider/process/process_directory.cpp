@@ -104,6 +104,7 @@ class ProcessEntry : public Entry {
   ProcessPointer process_;
   RankEvidence rank_evidence_ = RankEvidence::kProof;  // At its lookup, if it was found as a rank.
   QualifiedRankPointer qualified_rank_;
+  bool is_rank_ = false;  // It was found as that rank, not as its descendant.
 };
 
 class ProcessFile : public ProcessEntry {
@@ -141,10 +142,13 @@ class ProcessFile : public ProcessEntry {
     if (!continues_stop(request.data)) {
       if (Status status = check_rank(blocking, /*needs_new_scan=*/true); !status) return status;
     }
-    return state_->command_retrier.run_command(state_->modules, continues_stop(request.data), [&] {
+    Status status = state_->command_retrier.run_command(state_->modules, continues_stop(request.data), [&] {
       return state_->controller.apply_command(process_, request.data, request.lease_owner,
                                               request.open_lease_owners);
     });
+    if (is_rank_ && (status || status.error().code == EINPROGRESS))
+      state_->controller.finish_rank_command(*process_, *qualified_rank_, request.data);
+    return status;
   }
 
  private:
@@ -220,6 +224,7 @@ class ProcessDirectory : public ProcessEntry {
         snapshot_(std::move(snapshot)),
         has_children_directory_(has_children_directory) {
     qualified_rank_ = std::move(qualified_rank);
+    is_rank_ = qualified_rank_ && has_children_directory;
     if (snapshot_)
       rank_evidence_ =
           classify_rank_evidence(snapshot_->tree, *snapshot_->tree.find_process(process_->get_pid()));
