@@ -31,9 +31,10 @@ Result<Matcher> create_pattern_matcher(std::string_view symbol, std::string_view
 }
 
 // `symbol` is an element of kOperators.
-Result<Matcher> create_comparison_matcher(std::string_view symbol, std::string_view operand) {
-  if (symbol.starts_with('=') || symbol == "!=") {
-    // Equality is textual: the job 12.1 is not the job 12.10.
+Result<Matcher> create_comparison_matcher(std::string_view symbol, std::string_view operand,
+                                          bool is_textual) {
+  if (is_textual) {
+    // Equality is usually textual: the job 12.1 is not the job 12.10.
     return [expected = std::string(operand), expects_equal = symbol != "!="](std::string_view text) {
       return (text == expected) == expects_equal;
     };
@@ -45,6 +46,7 @@ Result<Matcher> create_comparison_matcher(std::string_view symbol, std::string_v
   return [symbol, bound = *bound](std::string_view text) {
     const Result<Number> value = parse_number(text);
     if (!value) return false;
+    if (symbol.starts_with('=') || symbol == "!=") return (*value == bound) == (symbol != "!=");
     return *value == bound ? symbol.ends_with('=') : (*value < bound) == symbol.starts_with('<');
   };
 }
@@ -72,7 +74,7 @@ Status check_operand(std::string_view subject, std::string_view operand, bool is
   static const RE2 kInteger(R"(0|-?[1-9]\d*)", RE2::Latin1);
   if (RE2::FullMatch(operand, kQuotedText))
     return make_error(EINVAL, "a value has no quotes; to match a quote, use ~ and put it in brackets");
-  if (is_equality && (subject == "node" || subject == "state") &&
+  if (is_equality && (subject == "node" || subject == "state" || subject == "scheduler_state") &&
       (operand.empty() || operand.find_first_of(",[") != std::string_view::npos))
     return make_error(EINVAL, "{} needs one value, got '{}'; match several with ~ or !~", subject, operand);
   if (is_equality && RE2::FullMatch(subject, kIntegerField) && !RE2::FullMatch(operand, kInteger))
@@ -107,8 +109,9 @@ Result<Predicate> create_predicate(std::string_view expression) {
   if (const Status status = check_operand(subject, operand, is_equality); !status)
     return forward_error(status);
   uint64_t max_steps_per_byte = 0;
-  auto matcher = is_pattern ? create_pattern_matcher(*symbol, operand, subject == "stack", max_steps_per_byte)
-                            : create_comparison_matcher(*symbol, operand);
+  auto matcher = is_pattern
+                     ? create_pattern_matcher(*symbol, operand, subject == "stack", max_steps_per_byte)
+                     : create_comparison_matcher(*symbol, operand, is_equality && subject != "cpu_percent");
   if (!matcher) return forward_error(matcher);
   if (subject == "stack") return Predicate{"stack", std::move(*matcher), max_steps_per_byte};
   return Predicate{"status",
