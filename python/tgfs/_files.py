@@ -90,12 +90,16 @@ class Group(File):
         try:
             self.write_bytes(data, offset)
         except OSError:
-            self._is_write_interrupted = False
             if self._has_unread_report:
-                raise WriteError(self.read()) from None
+                raise WriteError(self._read_report()) from None
+            self._is_write_interrupted = False
             raise
-        self._is_write_interrupted = False
-        return self.read()
+        return self._read_report()
+
+    def _read_report(self) -> Result:
+        content = super().read_bytes()
+        self._has_unread_report = self._is_write_interrupted = False
+        return parse_result(content)
 
     def _discard_report(self) -> None:
         """Read the report of an earlier write, so that it is not taken for the outcome of this call."""
