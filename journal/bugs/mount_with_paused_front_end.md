@@ -6,9 +6,19 @@
 
 **Cause.** The front end serves the mount and enforces its deadlines.
 
-**Fix.** None, and none was built. A second process would have to read `/dev/fuse` during the pause, know each handle's
-`timeout` and the requests in progress, and hand back those that outlast the pause. The kernel does not let `SIGKILL`
-end a request that has been read, and a write that this process fails would not block its descriptor. Aborting the mount
-would lose open groups. Two tests of `test_exports.py` use such a mount as their hung file system.
+**Attempt.** In [a prototype](../alternatives/mount-watchdog.sh), a second process shares `/dev/fuse`, and fails every request
+once the front end has been stopped for 5 s. During a pause of 10 s:
+
+| call | without it | with it |
+| --- | --- | --- |
+| A read with `timeout=1s` | `complete` after 10 s | `ETIMEDOUT` after 5 s, so still late |
+| A read with `timeout=60s` | `complete` after 10 s | `ETIMEDOUT` after 5 s, a new failure |
+| A write that was in progress | Success after 11 s | The same |
+
+**Fix.** None. The kernel sends one component at a time, so the first request of both reads is the same lookup of `jobs`, and any
+time at which it fails is wrong for one of them. To see the `timeout`, the second process would have to answer lookups such as
+`jobs/JOB` without the nodes. To fail a write in progress, it would also need the front end's descriptors and reports, or a
+resent buffer would be applied twice. That makes it a second front end, which a paused host or cgroup pauses too. Aborting the mount
+would lose open groups.
 
 **Test.** `tests/cases/deadlines/mount_with_paused_front_end.sh`, an expected failure.
