@@ -17,4 +17,4 @@ jobs have. Counting every renewed wait kept `watch` from reporting any job with 
 
 **Test.** `tests/cases/false_hung/package_with_own_deadline.sh`, `tests/cases/false_hung/periodic_package_thread.sh`,
 `tests/cases/false_hung/package_call_with_long_timeout.sh`.
-`tests/cases/false_hung/periodic_daemon_thread_of_package.sh` is an expected failure.
+periodic_daemon_thread_of_package.md continues with daemon threads.

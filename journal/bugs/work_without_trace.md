@@ -16,4 +16,4 @@ group has no link to the rank at all, and stays unobserved. Cost: a hung loop th
 
 **Test.** `tests/cases/false_hung/clock_read_by_system_call.sh`, `tests/cases/false_hung/splice_between_pipes.sh`,
 `tests/cases/false_hung/unrelated_background_command.sh`.
-`tests/cases/false_hung/detached_background_command.sh` is an expected failure.
+unconnected_commands_are_ignored.md continues with commands that have left the group.

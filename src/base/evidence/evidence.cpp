@@ -71,6 +71,10 @@ bool parse_field(std::string_view name, std::string_view value, Thread& thread) 
   if (name == "location") thread.location = value;
   if (name == "orphan") thread.is_orphan = value == "true";
   if (name == "uncertain_origin") thread.has_uncertain_origin = value == "true";
+  if (name == "unconnected") thread.is_unconnected = value == "true";
+  if (name == "makes_system_calls") thread.makes_system_calls = value == "true";
+  if (name == "has_counter") thread.has_counter = value == "true";
+  if (name == "memory_reads") thread.memory_read_count = parse_leading_number(value);
   if (name == "awaited_at_exit") thread.is_awaited_at_exit = value == "true";
   if (name == "outside_peer") thread.has_outside_peer = value == "true";
   if (name == "busy") thread.is_busy = value == "true";
@@ -120,6 +124,7 @@ std::string format_evidence(const Evidence& evidence) {
   std::string text = fmt::format("traffic: {}\n", kVolumeNames[static_cast<size_t>(evidence.traffic)]);
   if (evidence.has_unobserved_work) text += "unobserved_work: true\n";
   if (evidence.has_unobserved_orphan_work) text += "unobserved_orphan_work: true\n";
+  if (evidence.has_unobserved_unconnected_work) text += "unobserved_unconnected_work: true\n";
   for (const Thread& thread : evidence.threads) {
     text.append(format_thread_name(thread)).push_back('\n');
     append_field(text, "activity", get_activity_name(thread.activity));
@@ -127,8 +132,13 @@ std::string format_evidence(const Evidence& evidence) {
     append_field(text, "moved_data", kVolumeNames[static_cast<size_t>(thread.moved_data)]);
     if (thread.memory_change != MemoryChange::kUnknown)
       append_field(text, "memory_change", kMemoryChangeNames[static_cast<size_t>(thread.memory_change)]);
+    if (thread.memory_read_count > 0)
+      append_field(text, "memory_reads", std::to_string(thread.memory_read_count));
     if (thread.is_orphan) append_field(text, "orphan", "true");
     if (thread.has_uncertain_origin) append_field(text, "uncertain_origin", "true");
+    if (thread.is_unconnected) append_field(text, "unconnected", "true");
+    if (thread.makes_system_calls) append_field(text, "makes_system_calls", "true");
+    if (thread.has_counter) append_field(text, "has_counter", "true");
     if (thread.is_awaited_at_exit) append_field(text, "awaited_at_exit", "true");
     if (thread.has_outside_peer) append_field(text, "outside_peer", "true");
     if (thread.is_library_thread) append_field(text, "library_thread", "true");
@@ -156,6 +166,8 @@ Result<Evidence> parse_evidence(std::string_view text) {
       evidence.has_unobserved_work = true;
     } else if (line == "unobserved_orphan_work: true") {
       evidence.has_unobserved_orphan_work = true;
+    } else if (line == "unobserved_unconnected_work: true") {
+      evidence.has_unobserved_unconnected_work = true;
     } else if (consume_prefix(line, "traffic: ")) {
       if (!parse_name(kVolumeNames, line, evidence.traffic))
         return make_error(EBADMSG, "unknown traffic '{}' in the evidence", line);

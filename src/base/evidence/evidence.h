@@ -1,5 +1,5 @@
 // The contents of the files `wait` and `evidence`. Node servers write them, and the diagnosis reads them.
-// They hold no address, PID or counter, so that ranks in the same state have equal text.
+// They hold no address, PID or counter of a process, so that ranks in the same state have equal text.
 #pragma once
 
 #include <compare>
@@ -86,8 +86,11 @@ struct Thread {
   uint32_t index = 0;
   bool is_orphan = false;             // It is of a command that the rank has left in the background.
   bool has_uncertain_origin = false;  // The rank's script or a neighbor may have left that command.
+  bool is_unconnected =
+      false;  // That command mostly sleeps or has left the rank's session, and has no channel to it.
   Activity activity = Activity::kUnknown;
   MemoryChange memory_change = MemoryChange::kUnknown;
+  uint32_t memory_read_count = 0;  // `memory_change` covers this many of the latest reads.
   Volume moved_data = Volume::kNone;
   bool is_busy = false;             // It computed in most samples, in contrast to waiting or polling.
   bool is_library_thread = false;   // It has only frames of installed libraries.
@@ -97,6 +100,9 @@ struct Thread {
   bool may_have_deadline = false;  // Its loop reads a clock or awaits an alarm, or that is unknown.
   bool handles_signals = false;    // It waits for a signal, and one from a user would end the wait.
   bool may_await_shared_memory = false;  // Another process may end its wait or loop through shared memory.
+  bool makes_system_calls = false;       // In its busy loop.
+  bool has_counter =
+      false;  // A Python variable of this library thread has changed, and only in one direction.
   uint32_t program_frame_count = 0;  // This many outer frames are no communication call, despite their names.
   Wait wait;
   std::string location;             // The innermost frame of the program, or else of an installed library.
@@ -113,7 +119,8 @@ struct Evidence {
   std::vector<Thread> threads;     // The main thread comes first.
   // A thread or child has started or exited, or a child has moved data, so `threads` lacks some of the work.
   bool has_unobserved_work = false;
-  bool has_unobserved_orphan_work = false;  // The same for the commands in the background.
+  bool has_unobserved_orphan_work = false;       // The same for the commands in the background.
+  bool has_unobserved_unconnected_work = false;  // And for those with `is_unconnected`.
 
   auto operator<=>(const Evidence&) const = default;
 };

@@ -52,7 +52,8 @@ Result<std::string> read_status(const Process& process, std::string_view node_na
   const auto append_field = [&](std::string_view name, const auto& value) {
     text += fmt::format("{}: {}\n", name, value);
   };
-  if (const auto identity = scanner.find_rank(process)) {
+  const auto identity = scanner.find_rank(process);
+  if (identity) {
     append_field("job", identity->job_name);
     append_field("rank", identity->rank);
   }
@@ -67,6 +68,7 @@ Result<std::string> read_status(const Process& process, std::string_view node_na
   append_field("virtual_kb", memory.virtual_bytes / 1024);
   append_field("cpu_time_ms", stat->cpu_ticks * 1000 / sysconf(_SC_CLK_TCK));
   append_field("cpu_percent", fmt::format("{:.1f}", cpu_usage.measure_percent(process.get_key(), *stat)));
+  if (identity && !identity->slurm_job.empty()) append_field("slurm_job", identity->slurm_job);
   return text;
 }
 

@@ -83,6 +83,8 @@ class VerdictBuilder {
       return {Verdict::kProgressing, diagnosis.summary + "." + describe_stuck_ranks(State::kStopped)};
     if (state <= State::kAwaitsTimer)
       diagnosis.decision_delay = std::chrono::milliseconds(thread.wait.timeout_ms.value_or(0));
+    diagnosis.has_pending_proof =
+        state == State::kNeedsSamples && thread.memory_change == evidence::MemoryChange::kPending;
     diagnosis.summary += explain_missing_proof(group.finding) + describe_stuck_ranks(State::kLoops);
     return diagnosis;
   }
@@ -105,6 +107,7 @@ class VerdictBuilder {
 
   Diagnosis report_hang() const {
     Diagnosis diagnosis{Verdict::kHung, "No rank made progress."};
+    diagnosis.may_await_other_job = make_job_context(observation_).may_await_unconnected_command();
     const WaitGraph graph(observation_, groups_);
     const std::vector<Culprits> suspects = select_suspects(groups_, graph);
     const Culprits first_suspect = suspects.empty() ? Culprits() : suspects.front();

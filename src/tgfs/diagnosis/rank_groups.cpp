@@ -29,10 +29,14 @@ std::string make_position_key(const Finding& finding) {
 
 }  // namespace
 
-std::vector<RankGroup> group_ranks(const Observation& observation) {
+JobContext make_job_context(const Observation& observation) {
   JobContext context(!observation.unanswered_ranks.empty());
   for (const EvidenceClass& evidence_class : observation.classes) context.add_rank(evidence_class.evidence);
+  return context;
+}
 
+std::vector<RankGroup> group_ranks(const Observation& observation) {
+  const JobContext context = make_job_context(observation);
   std::map<std::pair<State, std::string>, RankGroup> groups_by_position;
   for (const auto& [ranks, evidence] : observation.classes) {
     Finding finding = find_rank_state(evidence, context);

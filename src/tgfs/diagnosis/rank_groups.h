@@ -24,4 +24,6 @@ struct RankGroup {
 // In ascending order of state, and then the ranks that exited. The result points into `observation`.
 std::vector<RankGroup> group_ranks(const Observation& observation);
 
+JobContext make_job_context(const Observation& observation);
+
 }  // namespace tgfs::diagnosis

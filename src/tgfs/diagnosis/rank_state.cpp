@@ -56,6 +56,19 @@ bool awaits_only_job(const Thread& thread) {
   }
 }
 
+// Whether a command that shares no descriptor with the thread can end its wait or loop, as through a path.
+bool may_await_any_command(const Thread& thread) {
+  const Wait& wait = thread.wait;
+  if (thread.is_library_thread && thread.index != 0 && wait.kind != WaitKind::kSocket) return false;
+  if (thread.has_outside_peer || thread.may_await_shared_memory) return true;
+  if (wait.kind == WaitKind::kNone) return thread.makes_system_calls || !thread.is_busy;
+  if (thread.activity != Activity::kIdle) return true;
+  // The `open` may be of a FIFO.
+  if (wait.kind == WaitKind::kFile)
+    return wait.system_call.starts_with("open") || wait.system_call == "creat";
+  return wait.peer.kind != Peer::Kind::kOtherHost;
+}
+
 // For a thread that is proven to make no progress.
 State classify_wait(const Thread& thread, const std::optional<evidence::Call>& call,
                     const JobContext& context) {
@@ -169,9 +182,10 @@ Finding follow_owners(const Evidence& evidence, const Thread& first_thread, cons
 // Whether `thread` may be doing the rank's work, although the main thread waits for another rank or for I/O.
 // `is_in_call` tells whether that wait is a communication call.
 bool may_work_independently(const Thread& thread, bool is_in_call, bool is_dispatcher) {
-  // At its timer, any thread can end the awaited child, or write to or shut down the awaited descriptor.
+  // At its timer or the limit of its counter, any thread can end the awaited child, or write to or shut down
+  // the awaited descriptor.
   const bool awaits_alarm = thread.may_have_deadline && thread.wait.kind == WaitKind::kSignal;
-  if ((thread.has_pending_timer || awaits_alarm) && !is_in_call) return true;
+  if ((thread.has_pending_timer || awaits_alarm || thread.has_counter) && !is_in_call) return true;
   // A thread with only frames of the standard library, such as a `threading.Timer`, acts for the program.
   const bool is_delegated_timer = thread.has_pending_timer && thread.location.empty();
   const bool is_package_work = thread.is_awaited_at_exit && !thread.location.empty();
@@ -180,6 +194,14 @@ bool may_work_independently(const Thread& thread, bool is_in_call, bool is_dispa
         std::ranges::any_of(thread.frames, evidence::is_python_frame)))
     return false;
   return thread.moved_data != Volume::kNone || thread.has_pending_timer || thread.activity != Activity::kIdle;
+}
+
+// Whether the thread has stayed in one call of Python's `Popen.wait`, which polls if it has a timeout.
+bool only_awaits_exit(const Thread& thread) {
+  return thread.activity == Activity::kRepeats && thread.moved_data == Volume::kNone &&
+         std::ranges::any_of(thread.frames, [](const std::string& frame) {
+           return frame.find("_wait at subprocess.py:") != frame.npos;
+         });
 }
 
 // Returns the state that `other`, the finding of another thread or child, gives a rank whose main thread has
@@ -191,9 +213,11 @@ std::optional<State> derive_state_from_thread(const Finding& own, const Finding&
   // Such a command only excludes `hung`. So do unanswered ranks, which are the better suspects.
   if (thread.has_uncertain_origin && (other.state >= State::kDeadlocked || context.has_unanswered_ranks()))
     return std::nullopt;
+  if (thread.is_unconnected && only_awaits_exit(thread)) return std::nullopt;
   if (thread.is_orphan && (!thread.is_busy || thread.has_uncertain_origin)) {
     // It may only be a monitor, so it never proves progress.
-    if (!context.may_await_orphan()) return std::nullopt;
+    if (!(thread.is_unconnected ? context.may_await_unconnected_command() : context.may_await_orphan()))
+      return std::nullopt;
     if (other.state == State::kAdvances) return State::kChanges;
   }
   const bool awaits_child = waiter.activity == Activity::kIdle && waiter.wait.peer.kind == Peer::Kind::kChild;
@@ -252,23 +276,28 @@ void JobContext::add_rank(const Evidence& evidence) {
                         evidence.traffic >= Volume::kLittle &&
                         finding.call->name.find("Store::") != std::string::npos;
   if (finding.state != State::kCommunicates) {
-    may_await_orphan_ |= std::ranges::any_of(
-        evidence.threads, [](const Thread& thread) { return !thread.is_orphan && !awaits_only_job(thread); });
+    for (const Thread& thread : evidence.threads) {
+      if (!thread.is_orphan) add_waiter(thread);
+    }
     return;
   }
   // A library's call waits for ranks, but the peer of a socket on another host is unknown.
-  may_await_orphan_ |= !awaits_only_job(finding.get_last_thread());
+  add_waiter(finding.get_last_thread());
   has_library_calls_ |= finding.call.has_value();
   for (const Thread& thread : evidence.threads) {
-    if (std::ranges::count(finding.chain, &thread) > 0) continue;
+    if (thread.is_unconnected || std::ranges::count(finding.chain, &thread) > 0) continue;
     background_threads_.insert(make_thread_key(thread));
     // Such a thread may send the awaited message when its own wait ends.
-    const WaitKind kind = thread.wait.kind;
-    const bool awaits_file = kind == WaitKind::kPipe || kind == WaitKind::kSocket ||
-                             kind == WaitKind::kFile || kind == WaitKind::kFileLock;
-    may_await_orphan_ |=
-        awaits_file && !thread.child_index && !thread.is_library_thread && !awaits_only_job(thread);
+    if ((thread.wait.kind >= WaitKind::kPipe || thread.may_await_shared_memory) &&
+        awaits_other_process(thread))
+      add_waiter(thread);
   }
+}
+
+void JobContext::add_waiter(const Thread& thread) {
+  if (awaits_only_job(thread)) return;
+  may_await_orphan_ = true;
+  may_await_unconnected_command_ |= may_await_any_command(thread);
 }
 
 bool JobContext::is_background_thread(const Thread& thread) const {
@@ -278,7 +307,9 @@ bool JobContext::is_background_thread(const Thread& thread) const {
 Finding find_rank_state(const Evidence& evidence, const JobContext& context) {
   Finding finding = find_cause(evidence, context);
   const bool has_unobserved_work =
-      evidence.has_unobserved_work || (evidence.has_unobserved_orphan_work && context.may_await_orphan());
+      evidence.has_unobserved_work || (evidence.has_unobserved_orphan_work && context.may_await_orphan()) ||
+      (evidence.has_unobserved_unconnected_work && context.may_await_unconnected_command() &&
+       !context.has_unanswered_ranks());
   if (has_unobserved_work && finding.state >= State::kDeadlocked && finding.state != State::kStopped &&
       !finding.is_permanent) {
     finding.state = State::kChanges;

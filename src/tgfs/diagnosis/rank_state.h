@@ -61,15 +61,21 @@ class JobContext {
   bool has_store_retries() const { return has_store_retries_; }
   // Whether a command that any rank has left in the background may end the wait or loop of a rank.
   bool may_await_orphan() const { return may_await_orphan_; }
+  // The same for a command without a channel to its rank.
+  bool may_await_unconnected_command() const { return may_await_unconnected_command_; }
   // Whether ranks that wait for other ranks have such a thread too, such as a heartbeat or an idle worker.
   bool is_background_thread(const evidence::Thread& thread) const;
 
  private:
+  // The end of the wait or loop of `thread` may let its rank go on.
+  void add_waiter(const evidence::Thread& thread);
+
   bool has_unanswered_ranks_;
   bool has_library_calls_ = false;
   bool has_lock_retries_ = false;
   bool has_store_retries_ = false;
   bool may_await_orphan_ = false;
+  bool may_await_unconnected_command_ = false;
   std::set<std::string> background_threads_;
 };
 

@@ -8,6 +8,7 @@ using diagnosis::Verdict;
 
 constexpr Duration kMaxInterval = std::chrono::seconds(30);
 constexpr int kIntervalsPerWindow = 5;
+constexpr int kMaxEarlyProofSampleCount = 10;  // In one window.
 
 Duration get_sample_interval(Duration hang_timeout) {
   return std::min(kMaxInterval, hang_timeout / kIntervalsPerWindow);
@@ -43,6 +44,15 @@ std::optional<JobDiagnosis> HangMonitor::update_successor(RankNames& rank_names)
   return std::nullopt;
 }
 
+bool HangMonitor::has_unreachable_rank() {
+  if (!pinned_ranks_) return false;
+  const auto report = tools::read_report(*pinned_ranks_);
+  return report && std::ranges::any_of(report->document.at("errors"), [](const nlohmann::json& error) {
+           return !error.value("members", "").empty() &&
+                  (error.at("error") == "EHOSTUNREACH" || error.at("error") == "EHOSTDOWN");
+         });
+}
+
 Result<JobDiagnosis> HangMonitor::observe_window(RankNames& rank_names,
                                                  const std::function<Status(bool)>& check_job) {
   const Duration interval = get_sample_interval(hang_timeout_);
@@ -50,8 +60,11 @@ Result<JobDiagnosis> HangMonitor::observe_window(RankNames& rank_names,
   successor_.reset();
   if (!observer) return forward_error(observer);
   TimePoint previous_sample_time = observer->get_last_sample_time();
-  while (true) {
+  for (int proof_sample_count = 0;;) {
     if (!observer->has_live_rank()) return make_error(ENOENT, "the job has ended");
+    if (options_.group && observer->is_stale())
+      return make_error(ESTALE,
+                        "the processes are no longer watched, because their node servers have restarted");
     if (const Status status = check_job(observer->has_answer()); !status) return forward_error(status);
     JobDiagnosis diagnosis = observer->diagnose(rank_names);
     if (diagnosis.verdict != Verdict::kUndetermined) {
@@ -65,14 +78,19 @@ Result<JobDiagnosis> HangMonitor::observe_window(RankNames& rank_names,
       next_window_time_ = previous_sample_time + hang_timeout_ / kIntervalsPerWindow;
       return diagnosis;
     }
+    const Duration duration = diagnosis.duration - observer->get_uncompared_duration();
     // A proof can need a few more samples.
-    const bool is_due = diagnosis.duration >= hang_timeout_;
-    const bool is_decidable = diagnosis.decision_delay &&
-                              diagnosis.duration + *diagnosis.decision_delay < hang_timeout_ + kMaxInterval;
-    if (is_due && !is_decidable) return diagnosis;
+    const bool is_due = duration >= hang_timeout_;
+    const bool is_decidable =
+        diagnosis.decision_delay && duration + *diagnosis.decision_delay < hang_timeout_ + kMaxInterval;
+    if (diagnosis.verdict == Verdict::kHung ? is_due : diagnosis.duration >= hang_timeout_ && !is_decidable)
+      return diagnosis;
+    // The time of a loop counts only from the start of its proof.
+    const bool starts_proof = diagnosis.has_pending_proof && proof_sample_count++ < kMaxEarlyProofSampleCount;
     previous_sample_time = observer->get_last_sample_time();
-    std::this_thread::sleep_for(is_due ? options_.interval
-                                       : std::min(interval, hang_timeout_ - diagnosis.duration));
+    std::this_thread::sleep_for(
+        is_due ? options_.interval
+               : std::min(interval, starts_proof ? options_.interval : hang_timeout_ - duration));
     if (const Status status = observer->take_sample(); !status) return forward_error(status);
   }
 }

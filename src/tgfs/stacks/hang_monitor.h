@@ -20,6 +20,8 @@ class HangMonitor {
   // Returns ENOENT if every rank has exited. After each sample, tells `check_job` whether a rank has
   // answered, and returns its error.
   Result<JobDiagnosis> observe_window(RankNames& rank_names, const std::function<Status(bool)>& check_job);
+  // Whether the node of a watched rank is unreachable, even if it has left the roster.
+  bool has_unreachable_rank();
 
  private:
   // Opens an observer and takes its first sample.

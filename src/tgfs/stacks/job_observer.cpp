@@ -70,6 +70,22 @@ bool may_have_related_job(client::Session& session, const std::string& job,
   return has_related_name && (!parse_unsigned<uint32_t>(job) || may_wait_in_open_mpi(observation));
 }
 
+// Returns the number of the latest samples that every comparison of memory covers.
+uint32_t count_compared_samples(const diagnosis::Observation& observation) {
+  uint32_t count = observation.sample_count;
+  for (const auto& [ranks, evidence] : observation.classes) {
+    // Each new child would start another comparison.
+    const bool has_new_children = evidence.has_unobserved_work || evidence.has_unobserved_orphan_work ||
+                                  evidence.has_unobserved_unconnected_work;
+    for (const evidence::Thread& thread : evidence.threads) {
+      if (thread.memory_read_count > 0 && (thread.index == 0 || !thread.is_library_thread) &&
+          !(thread.child_index && has_new_children))
+        count = std::min(count, thread.memory_read_count);
+    }
+  }
+  return count;
+}
+
 }  // namespace
 
 Result<JobObserver> JobObserver::open(client::Session& session, const Options& options) {
@@ -79,12 +95,11 @@ Result<JobObserver> JobObserver::open(client::Session& session, const Options& o
 }
 
 Status JobObserver::take_sample() {
-  last_sample_time_ = Clock::now();
-  if (sample_count_++ == 0) first_sample_time_ = last_sample_time_;
+  sample_times_.push_back(Clock::now());
   last_result_.long_sets.clear();  // The read can then reuse their memory.
   return tools::read_report(file_).map([&](tools::GroupReport&& result) {
     last_result_ = std::move(result);
-    if (sample_count_ == 1) first_exited_sets_ = list_exited_sets(last_result_);
+    if (sample_times_.size() == 1) first_exited_sets_ = list_exited_sets(last_result_);
   });
 }
 
@@ -92,6 +107,13 @@ bool JobObserver::has_live_rank() const {
   return !last_result_.get_members("ok").empty() ||
          std::ranges::any_of(last_result_.problems, [](const tools::Problem& problem) {
            return problem.error_name != "ESRCH" && problem.error_name != "ENOENT";
+         });
+}
+
+bool JobObserver::is_stale() const {
+  return !has_answer() && has_live_rank() &&
+         std::ranges::all_of(last_result_.problems, [](const tools::Problem& problem) {
+           return problem.error_name == "ESRCH" || problem.error_name == "ESTALE";
          });
 }
 
@@ -120,8 +142,8 @@ diagnosis::Observation JobObserver::parse_observation(RankNames& rank_names) con
   const nlohmann::json& document = last_result_.document;
   const bool has_all_nodes = document.value("missing_nodes", "").empty();
   diagnosis::Observation observation{.is_whole_job = options_.selects_whole_job() && has_all_nodes,
-                                     .sample_count = sample_count_,
-                                     .duration = last_sample_time_ - first_sample_time_};
+                                     .sample_count = static_cast<uint32_t>(sample_times_.size()),
+                                     .duration = sample_times_.back() - sample_times_.front()};
   const std::vector<tools::SharedClass> classes = last_result_.get_shared_classes();
   std::vector<std::string_view> members;
   for (const tools::SharedClass& shared_class : classes) members.push_back(shared_class.members.view);
@@ -159,6 +181,8 @@ std::vector<diagnosis::CommunicationClass> JobObserver::read_communications(Rank
 
 JobDiagnosis JobObserver::diagnose(RankNames& rank_names) {
   diagnosis::Observation observation = parse_observation(rank_names);
+  first_compared_index_ =
+      std::max(first_compared_index_, sample_times_.size() - count_compared_samples(observation));
   if (!options_.group && !has_successor_ && !observation.exited_ranks.empty())
     has_successor_ = may_have_successor(observation.exited_ranks);
   observation.is_whole_job &= !has_successor_;

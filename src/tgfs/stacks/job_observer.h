@@ -16,11 +16,18 @@ class JobObserver {
   Status take_sample();
   // Whether some rank of the last sample may still exist.
   bool has_live_rank() const;
+  // Whether every member has exited or has lost its node server to a restart, and at least one the latter.
+  bool is_stale() const;
   bool has_answer() const { return !last_result_.get_members("ok").empty(); }
   // Returns the ranks of which no node knew at the open, not even a cause of their absence.
   RangeSet list_unseen_ranks() const;
   void set_exited_ranks(RangeSet ranks) { exited_ranks_ = std::move(ranks); }
-  TimePoint get_last_sample_time() const { return last_sample_time_; }
+  TimePoint get_last_sample_time() const { return sample_times_.back(); }
+  // Returns the part of the observation before the latest start of a comparison of a rank's memory, according
+  // to the calls of `diagnose`. A change in that part is not in the evidence.
+  Duration get_uncompared_duration() const {
+    return sample_times_[first_compared_index_] - sample_times_.front();
+  }
   // `rank_names` gets the names of the suspects.
   JobDiagnosis diagnose(RankNames& rank_names);
 
@@ -41,9 +48,8 @@ class JobObserver {
   RangeSet exited_ranks_;                       // Before the open.
   std::vector<std::string> first_exited_sets_;  // The members that the first sample reported as exited.
   bool has_successor_ = false;
-  uint32_t sample_count_ = 0;
-  TimePoint first_sample_time_;
-  TimePoint last_sample_time_;
+  std::vector<TimePoint> sample_times_;
+  size_t first_compared_index_ = 0;
 };
 
 // Opens a group file with little content, whose reads show which ranks exist.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/common/lines.h"
+#include "base/common/parsing.h"
 #include "provider/entry/basic_entries.h"
 #include "tgfs/file_tools/group_report.h"
 
@@ -29,11 +31,17 @@ std::vector<std::string> find_matches(std::span<const std::string> job_names,
   return matches;
 }
 
+// A Slurm job's ID also names the jobs of other launchers than srun, whose names lack it.
+bool may_name_further_job(std::span<const std::string> job_names, const std::string& requested_job) {
+  return job_names.size() > 1 && parse_unsigned<uint32_t>(requested_job) &&
+         std::ranges::count(job_names, requested_job) == 0;
+}
+
 }  // namespace
 
 std::string find_listed_job(std::span<const std::string> job_names, const std::string& requested_job) {
   const std::vector<std::string> matches = find_matches(job_names, requested_job);
-  return matches.size() == 1 ? matches.front() : "";
+  return matches.size() == 1 && !may_name_further_job(job_names, requested_job) ? matches.front() : "";
 }
 
 Result<std::string> select_job(client::Session& session, const std::string& requested_job) {
@@ -42,6 +50,10 @@ Result<std::string> select_job(client::Session& session, const std::string& requ
   std::vector<std::string> job_names;
   for (const DirectoryEntry& job : listing->entries) job_names.push_back(job.name);
   const std::vector<std::string> matches = find_matches(job_names, requested_job);
+  if (matches.size() == 1 && may_name_further_job(job_names, requested_job)) {
+    const auto alias = session.stat_path("jobs/" + requested_job);
+    if (!alias && alias.error().code == ENOTUNIQ) return make_error(EINVAL, "{}", alias.error().message);
+  }
   if (matches.size() == 1) return matches.front();
   // An alias resolves, but is not listed.
   const bool is_name = !requested_job.empty() && check_entry_name(requested_job);
@@ -64,9 +76,11 @@ Result<std::string> select_job(client::Session& session, const std::string& requ
   return tl::unexpected(Error{matches.empty() ? ENOENT : EINVAL, message});
 }
 
-Result<std::string> select_largest_job(client::Session& session) {
-  const auto listing = session.list_directory("jobs");
+Result<std::string> select_largest_job(client::Session& session,
+                                       const std::function<bool(const std::string&)>& is_excluded) {
+  auto listing = session.list_directory("jobs");
   if (!listing) return forward_error(listing);
+  std::erase_if(listing->entries, [&](const DirectoryEntry& job) { return is_excluded(job.name); });
   if (listing->entries.empty()) return make_error(ENOENT, "no job was found");
   const auto count_ranks = [&](const DirectoryEntry& job) {
     return session.list_directory("jobs/" + job.name)
@@ -75,6 +89,15 @@ Result<std::string> select_largest_job(client::Session& session) {
   };
   return listing->entries.size() == 1 ? listing->entries.front().name
                                       : std::ranges::max(listing->entries, {}, count_ranks).name;
+}
+
+std::string read_slurm_job(client::Session& session, const std::string& job) {
+  auto status = session.read_file(fmt::format("jobs/{}/0/status", job));
+  if (!status) {
+    if (const auto ranks = session.list_directory("jobs/" + job); ranks && !ranks->entries.empty())
+      status = session.read_file(fmt::format("jobs/{}/{}/status", job, ranks->entries.front().name));
+  }
+  return std::string(status ? find_field(status->data, "slurm_job").value_or("") : "");
 }
 
 }  // namespace tgfs::stacks

@@ -13,6 +13,10 @@ Result<std::string> select_job(client::Session& session, const std::string& requ
 std::string find_listed_job(std::span<const std::string> job_names, const std::string& requested_job);
 
 // Returns the job with the most ranks, or ENOENT.
-Result<std::string> select_largest_job(client::Session& session);
+Result<std::string> select_largest_job(client::Session& session,
+                                       const std::function<bool(const std::string&)>& is_excluded);
+
+// Returns the ID of the Slurm job in which `job` runs, or an empty string if it has none or does not answer.
+std::string read_slurm_job(client::Session& session, const std::string& job);
 
 }  // namespace tgfs::stacks

@@ -4,6 +4,7 @@
 #include <csignal>
 #include <thread>
 
+#include "base/common/lines.h"
 #include "base/common/parsing.h"
 #include "runtime/session/private_file.h"
 #include "tgfs/launch/launch_plan.h"
@@ -22,6 +23,7 @@ namespace {
 
 constexpr Duration kMinNodeTimeout = std::chrono::seconds(20);
 constexpr Duration kMinSlurmTimeout = std::chrono::minutes(1);
+constexpr Duration kStepObservationTime = std::chrono::seconds(3);
 
 struct WatchOptions : Options {
   Duration hang_timeout = std::chrono::minutes(10);
@@ -112,6 +114,28 @@ std::string load_session_job(const std::string& session_directory) {
   return plan ? plan->remote.slurm_job : "";
 }
 
+// Other allocations on this host have the same default session directory.
+bool is_started_in_allocation(const std::string& session_directory, const std::string& allocation) {
+  const Result<SessionDirectory> directory = SessionDirectory::open(session_directory);
+  const std::optional<pid_t> pid = directory ? directory->find_front_end_pid() : std::nullopt;
+  const std::string variables = pid ? read_file(fmt::format("/proc/{}/environ", *pid)).value_or("") : "";
+  return std::ranges::count(split_fields(variables, '\0'), "SLURM_JOB_ID=" + allocation) > 0;
+}
+
+// Returns the options of a temporary session. A session of another Slurm job does not show this allocation.
+std::vector<std::string> list_launch_arguments(const CommandContext& context, const WatchOptions& options) {
+  const char* allocation = std::getenv("SLURM_JOB_ID");
+  if (allocation == nullptr || !options.job.empty() || options.selects_group() ||
+      !options.launch_arguments.empty())
+    return options.launch_arguments;
+  const std::string session_job = load_session_job(context.session_directory);
+  if (session_job.empty() || session_job == allocation ||
+      is_started_in_allocation(context.session_directory, allocation) ||
+      query_job_state(allocation) != "RUNNING")
+    return {};
+  return {"--slurm-job", allocation};
+}
+
 // The name of mpirun's job does not have the Slurm job's ID, which is an alias. Returns whether `id` is that
 // alias of a job, rather than its name.
 bool is_slurm_alias(client::Session& session, const std::string& id) {
@@ -120,6 +144,24 @@ bool is_slurm_alias(client::Session& session, const std::string& id) {
   if (!listing || std::ranges::count(listing->entries, id, &DirectoryEntry::name) > 0) return false;
   const auto attributes = session.stat_path("jobs/" + id);
   return attributes || attributes.error().code == ENOTUNIQ;
+}
+
+// Returns another job of the Slurm job of `options.job` that is not hung at present, or an empty string.
+std::string find_active_step(client::Session& session, WatchOptions options) {
+  const auto listing = session.list_directory("jobs");
+  if (!listing || listing->entries.size() < 2) return "";
+  const std::string hung_job = options.job;
+  const std::string slurm_job = read_slurm_job(session, hung_job);
+  for (const DirectoryEntry& entry : listing->entries) {
+    if (slurm_job.empty() || entry.name == hung_job || read_slurm_job(session, entry.name) != slurm_job)
+      continue;
+    options.job = entry.name;
+    RankNames rank_names = options.make_rank_names();
+    const auto diagnosis = HangMonitor(session, options, std::min(options.hang_timeout, kStepObservationTime))
+                               .observe_window(rank_names, [](bool) { return Status(); });
+    if (!diagnosis || diagnosis->verdict != diagnosis::Verdict::kHung) return entry.name;
+  }
+  return "";
 }
 
 Result<ExitStatus> report_hang(client::Session& session, const std::string& session_directory,
@@ -150,6 +192,7 @@ Result<ExitStatus> watch_job(client::Session& session, const std::string& sessio
     if (const Status status = select_group(session, options); !status) return forward_error(status);
   }
   std::string requested_job = options.job;
+  const std::string job_argument = options.job;
   const char* variable = std::getenv("SLURM_JOB_ID");
   const std::string allocation = variable != nullptr ? variable : "";
   // A shell can outlive its allocation, as under tmux. A job that is seen after that end is no part of it.
@@ -157,13 +200,16 @@ Result<ExitStatus> watch_job(client::Session& session, const std::string& sessio
   const bool is_allocation_stale = !allocation_status && allocation_status.error().code == ESHUTDOWN;
   // A batch script can run further steps, and its end also ends this command.
   const bool awaits_later_jobs = requested_job.empty() && variable != nullptr && !is_allocation_stale;
+  const bool ignores_other_allocations = awaits_later_jobs && options.launch_arguments.empty() &&
+                                         !is_started_in_allocation(session_directory, allocation);
+  const std::string session_job = load_session_job(session_directory);
   bool has_seen_job = false;
   std::string slurm_start_time;
   std::string slurm_alias;
   const auto get_slurm_job = [&] {
     if (!slurm_alias.empty()) return find_slurm_job(options, slurm_alias);
-    if (!has_seen_job && allocation.empty() && options.job.empty())
-      return find_slurm_job(options, load_session_job(session_directory));
+    if (!has_seen_job && allocation.empty() && (options.job.empty() || options.job == session_job))
+      return find_slurm_job(options, session_job);
     return find_slurm_job(options, is_allocation_stale && has_seen_job ? "" : allocation);
   };
   const Duration interval = get_sample_interval(options.hang_timeout);
@@ -171,9 +217,23 @@ Result<ExitStatus> watch_job(client::Session& session, const std::string& sessio
   std::string last_summary;
   std::optional<ElasticLauncher> launcher;
   Status launcher_status;
+  std::set<std::string> ignored_jobs;
+  const auto is_ignored = [&](const std::string& job) {
+    const std::string id = ignores_other_allocations ? read_slurm_job(session, job) : "";
+    if (!id.empty() && id != allocation && ignored_jobs.insert(job).second)
+      print_diagnostic(fmt::format("ignoring the job {}, which is outside Slurm job {}", job, allocation));
+    return id != allocation && ignored_jobs.contains(job);
+  };
   const auto find_job = [&]() -> Result<std::string> {
     if (options.group) return options.job;
-    auto job = requested_job.empty() ? select_largest_job(session) : select_job(session, requested_job);
+    auto job =
+        requested_job.empty() ? select_largest_job(session, is_ignored) : select_job(session, requested_job);
+    if (!job && job.error().code == EINVAL && has_seen_job && requested_job == get_slurm_job()) {
+      // The Slurm job has started a further step.
+      auto largest = select_largest_job(
+          session, [&](const std::string& name) { return read_slurm_job(session, name) != requested_job; });
+      if (largest) job = std::move(largest);
+    }
     if (job && !launcher) {
       if (auto found = ElasticLauncher::find(session, *job)) {
         launcher = std::move(*found);
@@ -222,14 +282,18 @@ Result<ExitStatus> watch_job(client::Session& session, const std::string& sessio
     auto diagnosis = job.and_then([&](const std::string& name) {
       options.job = name;
       if (!std::exchange(has_seen_job, true)) {
-        for (const std::string& id : {load_session_job(session_directory), name}) {
+        for (const std::string& id : {session_job, name}) {
           if (is_slurm_alias(session, id)) slurm_alias = id;
         }
+        const bool is_inferred = !options.group && get_slurm_job().empty();
+        if (is_inferred) slurm_alias = read_slurm_job(session, name);
         slurm_start_time = query_start_time(get_slurm_job());
-        if (slurm_start_time.empty() && slurm_alias == name) {
+        if (slurm_start_time.empty() && !slurm_alias.empty() && (is_inferred || slurm_alias == name)) {
           // If Slurm answers that it does not run the job, the number is another launcher's.
-          const auto state = query_job_state(name);
-          if (state ? state != "RUNNING" : state.error().code == ENOENT) slurm_alias.clear();
+          const auto state = query_job_state(slurm_alias);
+          if (state ? state != "RUNNING" && state != "SUSPENDED"
+                    : is_inferred || state.error().code == ENOENT)
+            slurm_alias.clear();
         }
       }
       if (requested_job.empty() && !awaits_later_jobs) requested_job = name;
@@ -251,13 +315,29 @@ Result<ExitStatus> watch_job(client::Session& session, const std::string& sessio
           return confirm_job_end(options, get_slurm_job(), slurm_start_time);
         return make_error(ENOENT, "{} was removed during the watch", options.group->path);
       }
-      if (code == ENOENT && !job && has_seen_job && !awaits_later_jobs)
+      if (code == ENOENT && !job && has_seen_job && !awaits_later_jobs) {
+        if (monitor && monitor->has_unreachable_rank() &&
+            check_slurm_job(options, get_slurm_job(), Clock::now()))
+          return make_error(EIO, "the job {} is no longer watched, because a node of its ranks was removed",
+                            options.job);
         return confirm_job_end(options, get_slurm_job(), slurm_start_time);
+      }
+      // Node servers that ssh has started outlive their Slurm job.
+      if (code == ENOENT && !has_seen_job && !session_job.empty() && get_slurm_job() == session_job) {
+        const Status status = check_slurm_job(options, session_job, Clock::now());
+        if (!status && status.error().code == ESHUTDOWN) return ExitStatus::kComplete;
+      }
       std::this_thread::sleep_for(interval);
       continue;
     }
-    if (diagnosis->verdict == diagnosis::Verdict::kHung)
-      return report_hang(session, session_directory, options, std::move(*diagnosis));
+    if (diagnosis->verdict == diagnosis::Verdict::kHung) {
+      const bool may_await_step =
+          diagnosis->may_await_other_job && !options.group && options.job != job_argument;
+      const std::string step = may_await_step ? find_active_step(session, options) : "";
+      if (step.empty()) return report_hang(session, session_directory, options, std::move(*diagnosis));
+      log_summary("undetermined", fmt::format("No rank of {} made progress, but they may be waiting for {}.",
+                                              options.job, step));
+    }
     if (diagnosis->verdict == diagnosis::Verdict::kUndetermined)
       log_summary(format_verdict(*diagnosis), diagnosis->summary);
   }
@@ -268,7 +348,7 @@ Result<ExitStatus> run_watch(const CommandContext& context, const WatchOptions& 
     return make_error(status.error().code, "--output: {}", status.error().message);
   if (options.hang_timeout < std::chrono::seconds(1))
     return make_error(EINVAL, "--after must be at least 1s, got {}", format_duration(options.hang_timeout));
-  return run_in_session(context, options.launch_arguments,
+  return run_in_session(context, list_launch_arguments(context, options),
                         [&](client::Session& session, const std::string& session_directory) {
                           // The exit status matters also if the reader of an output has exited.
                           std::signal(SIGPIPE, SIG_IGN);

@@ -2,7 +2,6 @@
 # A rank polls, computes new values for half a second of the observation, and polls again. The job is not `hung`.
 # With trigger=0 the rank computes from the beginning.
 # packages: libmpich-dev mpich procps
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 CC=mpicc.mpich compile_c solver -g -DTRIGGER=$trigger << 'END'

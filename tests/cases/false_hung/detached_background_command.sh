@@ -1,7 +1,6 @@
 #!/bin/bash
 # A rank waits for a FIFO that its computing background command, which has neither its variables nor its process group,
 # will open. The job is not `hung`. With trigger=0 the command inherits the variables.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -DCLEARS_VARIABLES=$trigger << 'END'

@@ -1,7 +1,6 @@
 #!/bin/bash
 # A Python rank is not `hung` while a daemon thread of an installed package counts 600 sleeps and will then end the child that the
 # main thread waits for. With trigger=0 the package is not installed.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 if ((trigger)); then package_directory=$PWD/site-packages; else package_directory=$PWD/source; fi

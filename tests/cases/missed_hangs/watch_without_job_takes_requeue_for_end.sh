@@ -3,7 +3,6 @@
 # after a requeue. With trigger=0 the job runs srun.
 # user: root
 # packages: openmpi-bin procps slurm-client slurmctld slurmd
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 start_slurm

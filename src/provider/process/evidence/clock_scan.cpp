@@ -90,10 +90,6 @@ bool is_program_code(AddressSpace& address_space, uint64_t address) {
          !RE2::PartialMatch(file->path, *kMpiLibraryPath);
 }
 
-bool is_c_library(std::string_view path) {
-  return path.find("/libc.so") != path.npos || path.find("/libc-") != path.npos;
-}
-
 // Returns the addresses of code in the objects that `pointers` lead to, and in their virtual tables.
 std::set<uint64_t> list_object_functions(const Process& process, AddressSpace& address_space,
                                          std::vector<uint64_t> pointers) {

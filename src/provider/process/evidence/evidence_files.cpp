@@ -42,6 +42,14 @@ std::string read_descriptor_target(const Descriptor& descriptor) {
   return std::filesystem::read_symlink(descriptor.get_path("fd"), error);
 }
 
+bool has_same_output(const ProcessInfo& command, const ProcessInfo& rank_info) {
+  return std::ranges::any_of(std::array{STDOUT_FILENO, STDERR_FILENO}, [&](int number) {
+    const std::string target = read_descriptor_target({command.pid, number});
+    return !target.empty() && target != "/dev/null" &&
+           target == read_descriptor_target({rank_info.pid, number});
+  });
+}
+
 // Whether `parent` has adopted `child`, which has no launcher's variables, from the process group of
 // `rank_info`.
 bool is_orphan_of_process_group(const ProcessTree& tree, const ProcessInfo& rank_info,
@@ -53,11 +61,31 @@ bool is_orphan_of_process_group(const ProcessTree& tree, const ProcessInfo& rank
   const ProcessInfo* leader = tree.find_process(child.stat.process_group_id);
   if (leader != nullptr && leader->has_claims()) return true;
   // The group is that of a script, which has other commands than the job.
-  return std::ranges::any_of(std::array{STDOUT_FILENO, STDERR_FILENO}, [&](int number) {
-    const std::string target = read_descriptor_target({child.pid, number});
-    return !target.empty() && target != "/dev/null" &&
-           target == read_descriptor_target({rank_info.pid, number});
-  });
+  return has_same_output(child, rank_info);
+}
+
+// Whether `parent` may have adopted `child` from `rank_info`, although it has neither its variables nor its
+// process group. Such a command still has the cgroup, and rarely changes both its output and its directory.
+bool may_be_detached_orphan(const ProcessTree& tree, const ProcessInfo& rank_info, const ProcessInfo& parent,
+                            const ProcessInfo& child) {
+  if (child.has_claims() || child.access == Access::kOtherUser ||
+      parent.stat.session_id == child.stat.session_id)
+    return false;
+  const auto read_directory = [](const ProcessInfo& info) {
+    std::error_code error;
+    return std::filesystem::read_symlink(fmt::format("/proc/{}/cwd", info.pid), error);
+  };
+  const auto read_cgroups = [](const ProcessInfo& info) {
+    return read_file(fmt::format("/proc/{}/cgroup", info.pid)).value_or("");
+  };
+  // Such as a shell in another window of tmux.
+  const auto is_interactive = [](const ProcessInfo* info) {
+    return read_descriptor_target({info->pid, STDIN_FILENO}).starts_with("/dev/pts/");
+  };
+  return (has_same_output(child, rank_info) ||
+          (read_directory(child) == read_directory(rank_info) && !is_interactive(&child) &&
+           std::ranges::none_of(tree.list_descendants(child.pid), is_interactive))) &&
+         read_cgroups(child) == read_cgroups(rank_info);
 }
 
 double get_age_seconds(const ProcessInfo& info) {
@@ -100,19 +128,8 @@ bool has_own_pipe_to_rank(const ProcessInfo& wrapper, const ProcessInfo& rank_in
   });
 }
 
-// Whether `wrapper` has a socket that the rank lacks, and the rank has one that may be its peer.
-bool may_have_socket_to_rank(const ProcessInfo& wrapper, const ProcessInfo& rank_info) {
-  const auto has_socket_outside = [](pid_t pid, const DescriptorTable& excluded) {
-    return std::ranges::any_of(list_descriptors(pid), [&](const auto& entry) {
-      return entry.first.starts_with("socket:") && !excluded.contains(entry.first);
-    });
-  };
-  return has_socket_outside(wrapper.pid, list_descriptors(rank_info.pid)) &&
-         has_socket_outside(rank_info.pid, {});
-}
-
 // Returns the children of `wrapper` that compute, or that share a pipe or file with the rank, directly or
-// through each other, and have not inherited it. Its other children are not the rank's.
+// through each other, and have not inherited it.
 ProcessTree::Processes list_connected_commands(const ProcessTree& tree, const ProcessInfo& wrapper,
                                                const ProcessInfo& rank_info) {
   ProcessTree::Processes commands;
@@ -142,32 +159,37 @@ ProcessTree::Processes list_connected_commands(const ProcessTree& tree, const Pr
   return commands;
 }
 
-// `is_script_step` tells whether `wrapper` has a wrapper itself, which may go on after its exit.
-bool may_wrapper_end_wait(const ProcessSnapshot& snapshot, const ProcessInfo& wrapper,
-                          const ProcessInfo& rank_info, bool is_script_step) {
+// Returns nothing if `wrapper` cannot end the rank's wait. `is_script_step` tells whether it has a wrapper
+// itself, which may go on after its exit.
+std::optional<Relation> classify_wrapper(const ProcessSnapshot& snapshot, const ProcessInfo& wrapper,
+                                         const ProcessInfo& rank_info, bool is_script_step) {
   // A known wrapper only waits for its command, unless it has a timer, as `timeout` does.
-  if (wrapper.kind != ProgramKind::kOther || rank_info.is_started_by_bootloader)
-    return is_script_step &&
-           parse_time_limit_seconds(wrapper.arguments) < get_age_seconds(wrapper) + kMaxStepTimeoutSeconds &&
-           !read_file(fmt::format("/proc/{}/timers", wrapper.pid)).value_or("").empty();
+  if (wrapper.kind != ProgramKind::kOther || rank_info.is_started_by_bootloader) {
+    const bool has_timer =
+        is_script_step &&
+        parse_time_limit_seconds(wrapper.arguments) < get_age_seconds(wrapper) + kMaxStepTimeoutSeconds &&
+        !read_file(fmt::format("/proc/{}/timers", wrapper.pid)).value_or("").empty();
+    return has_timer ? std::optional(Relation::kUncertainOrphan) : std::nullopt;
+  }
   // Any other program may compute the rank's input, unless it is a launcher.
   const auto is_rank = [&](const ProcessInfo* info) { return snapshot.ranks.contains(info->pid); };
-  return !wrapper.launcher && !is_own_program(wrapper) && !is_rank(&wrapper) &&
-         (is_computing(&wrapper) || has_own_pipe_to_rank(wrapper, rank_info) ||
-          may_have_socket_to_rank(wrapper, rank_info)) &&
-         std::ranges::count_if(snapshot.tree.list_descendants(wrapper.pid), is_rank) == 1;
+  if (wrapper.launcher || is_own_program(wrapper) || is_rank(&wrapper) ||
+      std::ranges::count_if(snapshot.tree.list_descendants(wrapper.pid), is_rank) != 1)
+    return std::nullopt;
+  const bool is_connected = is_computing(&wrapper) || has_own_pipe_to_rank(wrapper, rank_info);
+  return is_connected ? Relation::kUncertainOrphan : Relation::kUnconnected;
 }
 
 struct Orphan {
   const ProcessInfo* info;
-  bool has_uncertain_origin;
+  Relation relation;
 };
 
 // Returns the commands that the rank `rank_info` has left in the background, as with `system("command &")`,
 // and their descendants. They have its variables or write to one of its own pipes, and one of its ancestors
 // has adopted them. The origin is uncertain if they precede the rank's process, or only share its process
 // group.
-// So is that of the commands of the rank's script that may end its wait.
+// So is that of the commands of the rank's script that may end its wait. The unconnected ones come last.
 std::vector<Orphan> list_orphans(const ProcessSnapshot& snapshot, const ProcessInfo& rank_info) {
   const ProcessTree& tree = snapshot.tree;
   const auto has_same_claims = [&](const ProcessInfo& info) {
@@ -191,24 +213,30 @@ std::vector<Orphan> list_orphans(const ProcessSnapshot& snapshot, const ProcessI
            std::all_of(begin, end, [](const auto& entry) { return entry.second.number > STDERR_FILENO; }) &&
            !list_descriptors(rank_info.stat.parent_pid).contains(link);
   };
-  const auto add_command = [&](const ProcessInfo& command, bool has_uncertain_origin) {
+  const auto add_command = [&](const ProcessInfo& command, Relation relation) {
     ProcessTree::Processes members = tree.list_descendants(command.pid);
     members.push_back(&command);
     // The groups of MPI_Comm_spawn can have equal variables.
     if (std::ranges::any_of(members, is_rank)) return;
+    if (relation == Relation::kUnconnected &&
+        std::ranges::any_of(members, [](const ProcessInfo* member) { return is_own_program(*member); }))
+      return;
     for (const ProcessInfo* member : members) {
-      if (!is_own_program(*member)) orphans.push_back({member, has_uncertain_origin});
+      if (!is_own_program(*member)) orphans.push_back({member, relation});
     }
   };
   uint64_t first_key = rank_info.get_key();  // Of the rank's outermost wrapper.
   for (const ProcessInfo* ancestor = tree.find_parent(rank_info); ancestor != nullptr;
        ancestor = tree.find_parent(*ancestor)) {
     if (has_same_claims(*ancestor)) {
-      for (const ProcessInfo* command : list_connected_commands(tree, *ancestor, rank_info))
-        add_command(*command, true);
+      const ProcessTree::Processes connected = list_connected_commands(tree, *ancestor, rank_info);
+      for (const ProcessInfo* command : tree.get_children(ancestor->pid))
+        add_command(*command, std::ranges::count(connected, command) > 0 ? Relation::kUncertainOrphan
+                                                                         : Relation::kUnconnected);
       const ProcessInfo* script = tree.find_parent(*ancestor);
-      if (may_wrapper_end_wait(snapshot, *ancestor, rank_info, script != nullptr && has_same_claims(*script)))
-        orphans.push_back({ancestor, true});
+      if (const auto relation =
+              classify_wrapper(snapshot, *ancestor, rank_info, script != nullptr && has_same_claims(*script)))
+        orphans.push_back({ancestor, *relation});
       first_key = ancestor->get_key();
       continue;
     }
@@ -217,26 +245,31 @@ std::vector<Orphan> list_orphans(const ProcessSnapshot& snapshot, const ProcessI
           child->network_namespace != rank_info.network_namespace || is_own_program(*child))
         continue;
       const bool is_related = has_same_claims(*child) || is_own_pipe({child->pid, STDOUT_FILENO});
-      if (!is_related && !is_orphan_of_process_group(tree, rank_info, *ancestor, *child)) continue;
-      add_command(*child, !is_related || child->get_key() < rank_info.get_key());
+      if (is_related && child->get_key() > rank_info.get_key()) {
+        add_command(*child, Relation::kOrphan);
+      } else if (is_related || is_orphan_of_process_group(tree, rank_info, *ancestor, *child)) {
+        add_command(*child, Relation::kUncertainOrphan);
+      } else if (may_be_detached_orphan(tree, rank_info, *ancestor, *child)) {
+        add_command(*child, Relation::kUnconnected);
+      }
     }
   }
+  std::ranges::stable_sort(orphans, {}, &Orphan::relation);
   return orphans;
 }
 
-// Adds the key of each orphan to `orphan_keys`, with whether its origin is uncertain.
+// Adds the relation of each orphan to `relations`, by its key.
 Result<std::vector<ProcessPointer>> list_descendants_and_orphans(const ProcessSnapshot& snapshot,
                                                                  const Process& process,
-                                                                 std::map<uint64_t, bool>& orphan_keys) {
+                                                                 std::map<uint64_t, Relation>& relations) {
   auto processes = snapshot.list_descendants(process);
   if (!processes) return processes;
-  for (const auto& [info, has_uncertain_origin] :
-       list_orphans(snapshot, *snapshot.tree.find_by_key(process.get_key()))) {
+  for (const auto& [info, relation] : list_orphans(snapshot, *snapshot.tree.find_by_key(process.get_key()))) {
     auto orphan = snapshot.open_process(info->pid);
     if (!orphan && orphan.error().code != ESRCH && info->access != Access::kHidden)
       return forward_error(orphan);
     if (!orphan) continue;
-    orphan_keys[(*orphan)->get_key()] = has_uncertain_origin;
+    relations[(*orphan)->get_key()] = relation;
     processes->push_back(std::move(*orphan));
   }
   return processes;
@@ -317,9 +350,9 @@ Result<Bytes> EvidenceReader::read_evidence(const Process& process, EvidenceSour
   const std::lock_guard lock(*mutex_);
   if (const Status status = observer_.start_round(process, sources, queries); !status)
     return forward_error(status);
-  std::map<uint64_t, bool> orphan_keys;
+  std::map<uint64_t, Relation> relations;
   const auto descendants = sources.get_processes().and_then([&](const SnapshotPointer& snapshot) {
-    return list_descendants_and_orphans(*snapshot, process, orphan_keys);
+    return list_descendants_and_orphans(*snapshot, process, relations);
   });
   if (!descendants) return forward_error(descendants);
   auto previous = std::exchange(children_, {});
@@ -332,19 +365,12 @@ Result<Bytes> EvidenceReader::read_evidence(const Process& process, EvidenceSour
     if (status) entry = std::move(observer);
     if (!status && status.error().code == ESRCH) children_.erase(child->get_key());
   }
-  const auto list_descendant_keys = [](const auto& children, const auto& excluded_keys) {
-    std::vector<uint64_t> keys;
-    for (const auto& [key, observer] : children) {
-      if (!excluded_keys.contains(key)) keys.push_back(key);
-    }
-    return keys;
-  };
-  if (std::exchange(has_read_, true)) {
-    have_children_changed_ |=
-        list_descendant_keys(children_, orphan_keys) != list_descendant_keys(previous, orphan_keys_);
-    have_orphans_changed_ |= orphan_keys != orphan_keys_;
-  }
-  orphan_keys_ = std::move(orphan_keys);
+  for (const auto& [key, observer] : children_) relations.emplace(key, Relation::kDescendant);
+  std::vector<std::pair<uint64_t, Relation>> changes;
+  if (std::exchange(has_read_, true))
+    std::ranges::set_symmetric_difference(relations, relations_, std::back_inserter(changes));
+  for (const auto& [key, relation] : changes) changed_relations_.insert(relation);
+  relations_ = std::move(relations);
   return format_with_names(range, queries, mutex_, [reader = shared_from_this()](QueryContext& context) {
     return reader->finish_round(context);
   });
@@ -352,23 +378,29 @@ Result<Bytes> EvidenceReader::read_evidence(const Process& process, EvidenceSour
 
 std::string EvidenceReader::finish_round(QueryContext& queries) {
   evidence::Evidence evidence = observer_.finish_round(queries);
-  evidence.has_unobserved_work |= have_children_changed_;
-  evidence.has_unobserved_orphan_work = have_orphans_changed_;
+  const auto add_unobserved_work = [&](Relation relation) {
+    evidence.has_unobserved_work |= relation == Relation::kDescendant;
+    evidence.has_unobserved_orphan_work |=
+        relation == Relation::kOrphan || relation == Relation::kUncertainOrphan;
+    evidence.has_unobserved_unconnected_work |= relation == Relation::kUnconnected;
+  };
+  std::ranges::for_each(changed_relations_, add_unobserved_work);
   uint32_t index = 0;
   for (auto child = children_.begin(); child != children_.end(); ++child, ++index) {
-    const bool is_orphan = orphan_keys_.contains(child->first);
+    const Relation relation = relations_.at(child->first);
     // A child that cannot be read may be the one that works.
     std::vector<evidence::Thread> threads{{.location = "[unreadable]"}};
     if (child->second) {
       evidence::Evidence child_evidence = child->second->finish_round(queries);
-      (is_orphan ? evidence.has_unobserved_orphan_work : evidence.has_unobserved_work) |=
-          child_evidence.has_unobserved_work || child_evidence.traffic == evidence::Volume::kBulk;
+      if (child_evidence.has_unobserved_work || child_evidence.traffic == evidence::Volume::kBulk)
+        add_unobserved_work(relation);
       threads = std::move(child_evidence.threads);
     }
     for (evidence::Thread& thread : threads) {
       thread.child_index = index;
-      thread.is_orphan = is_orphan;
-      thread.has_uncertain_origin = is_orphan && orphan_keys_.at(child->first);
+      thread.is_orphan = relation >= Relation::kOrphan;
+      thread.has_uncertain_origin = relation >= Relation::kUncertainOrphan;
+      thread.is_unconnected = relation == Relation::kUnconnected;
       evidence.threads.push_back(std::move(thread));
     }
   }

@@ -25,6 +25,7 @@ constexpr std::string_view kClockNames =
 constexpr std::string_view kPollNames =
     "PMPI_Test PMPI_Iprobe PMPI_Testall PMPI_Testany PMPI_Testsome PMPI_Improbe PMPI_Request_get_status "
     "PMPI_Win_test PMPI_Win_sync";
+constexpr std::string_view kSendNames = "send sendto sendmsg";
 
 perf_event_attr make_breakpoint(uint64_t address) {
   perf_event_attr attributes{.type = PERF_TYPE_BREAKPOINT, .size = PERF_ATTR_SIZE_VER1};
@@ -42,6 +43,10 @@ uint64_t read_hit_count(const FileDescriptor& event) {
 }
 
 }  // namespace
+
+bool is_c_library(std::string_view path) {
+  return path.find("/libc.so") != path.npos || path.find("/libc-") != path.npos;
+}
 
 Functions find_functions(AddressSpace& address_space, bool (*is_selected_file)(std::string_view),
                          std::string_view names) {
@@ -86,11 +91,12 @@ struct LoopProbe::Breakpoints {
       counts = {false, true, iteration_count, 0, counts.poll_function};
       for (const FileDescriptor& event : function_events) counts.clock_read_count += read_hit_count(event);
     }
-    if (poll_functions.empty() || iteration_count == 0) return false;
+    if (poll_functions.empty() || (iteration_count == 0 && request.kind != Kind::kBusyLoop)) return false;
     for (const FileDescriptor& event : function_events) {
       if (const std::string_view name = poll_functions.front().first; read_hit_count(event) > 0) {
         has_clock_call |= name.empty();
-        if (!name.empty()) counts.poll_function = name;
+        has_send_call |= name.starts_with("send");
+        if (name.starts_with("PMPI_")) counts.poll_function = name;
       }
       poll_functions.erase(poll_functions.begin());
     }
@@ -103,6 +109,7 @@ struct LoopProbe::Breakpoints {
   std::vector<FileDescriptor> events;  // At `request.address`, and then at the functions.
   Functions poll_functions;  // That the loop may still turn out to call. The call of a clock has no name.
   bool has_clock_call = false;
+  bool has_send_call = false;
   LoopCounts counts;
   // It precedes `events`, which take all debug registers.
   std::optional<RegisterSampler> register_sampler;
@@ -141,6 +148,9 @@ LoopCounts LoopProbe::update_counts(AddressSpace& address_space, pid_t thread_id
         kind_ == Kind::kPossiblePoller
             ? find_functions(address_space, communication::is_mpi_library, kPollNames)
             : Functions();
+    if (request->has_uncounted_socket && kind_ != Kind::kCall)
+      std::ranges::copy(find_functions(address_space, is_c_library, kSendNames),
+                        std::back_inserter(breakpoints.poll_functions));
     for (const uint64_t address : clock_call_addresses_)
       breakpoints.poll_functions.emplace(breakpoints.poll_functions.begin(), "", address);
   }
@@ -159,6 +169,7 @@ LoopCounts LoopProbe::update_counts(AddressSpace& address_space, pid_t thread_id
   if (breakpoints.counts.iteration_count >= counts_.iteration_count) counts_ = breakpoints.counts;
   counts_.has_returned = kind_ == Kind::kCall && counts_.iteration_count > 0;
   counts_.has_clock_call = breakpoints.has_clock_call;
+  counts_.has_send_call = breakpoints.has_send_call;
   counts_.register_change = breakpoints.register_change;
   return counts_;
 }

@@ -9,6 +9,7 @@ namespace tgfs::process {
 
 using Functions = std::vector<std::pair<std::string_view, uint64_t>>;  // With run-time addresses.
 
+bool is_c_library(std::string_view path);
 // `names` has spaces between the names, and outlives the result.
 Functions find_functions(AddressSpace& address_space, bool (*is_selected_file)(std::string_view),
                          std::string_view names);
@@ -22,6 +23,7 @@ struct LoopCounts {
   RegisterChange register_change = RegisterChange::kPending;  // After a request with `needs_registers`.
   bool has_returned = false;                                  // From the call of a request of the kind kCall.
   bool has_clock_call = false;  // It has executed one of `clock_call_addresses`.
+  bool has_send_call = false;   // After a request with `has_uncounted_socket`.
 };
 
 struct ProbeRequest {
@@ -32,6 +34,7 @@ struct ProbeRequest {
       0;  // Of an instruction that runs once in each iteration, such as a call's return address.
   bool needs_registers = false;
   std::vector<uint64_t> clock_call_addresses;  // Of the program's own calls of a clock.
+  bool has_uncounted_socket = false;  // The process has a socket whose bytes the kernel does not report.
 };
 
 class LoopProbe {

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/common/communication_frames.h"
+#include "provider/arch/instruction.h"
 #include "provider/process/evidence/clock_scan.h"
 #include "provider/process/evidence/shared_memory_scan.h"
 #include "provider/process/stop_state.h"
@@ -63,6 +64,16 @@ ThreadCounters read_thread_counters(const Process& process, pid_t thread_id, boo
           (status.caught_signals & (get_signal_bit(SIGVTALRM) | get_signal_bit(SIGPROF))) != 0};
 }
 
+// A thread that is stopped in a system call is sampled right after that instruction, which has 2 or 4 bytes.
+bool is_in_system_call(AddressSpace& address_space, const ThreadSample& sample) {
+  return std::ranges::any_of(std::array{2, 4}, [&](uint64_t size) {
+    std::array<uint8_t, arch::kMaxInstructionBytes> code{};
+    address_space.get_code_memory().read_bytes(sample.registers[unwind::kProgramCounter] - size,
+                                               std::as_writable_bytes(std::span(code).first(size)));
+    return arch::is_system_call(code);
+  });
+}
+
 }  // namespace
 
 Status ProcessObserver::start_round(const Process& process, const EvidenceSources& sources,
@@ -84,8 +95,9 @@ Status ProcessObserver::start_round(const Process& process, const EvidenceSource
   if (round_count_++ == 0) first_round_time_ = sources.read_time;
   uint64_t socket_byte_count = 0;
   for (const auto& [link, descriptor] : sockets_) {
-    if (const auto table = sources.get_sockets(); table->contains(link))
-      socket_byte_count += table->at(link).byte_count;
+    const auto table = sources.get_sockets();
+    if (table->contains(link)) socket_byte_count += table->at(link).byte_count;
+    has_uncounted_socket_ |= !table->contains(link) || table->at(link).peer_address.empty();
   }
   min_socket_byte_count_ = std::min(min_socket_byte_count_, socket_byte_count);
   socket_byte_count -= min_socket_byte_count_;
@@ -154,6 +166,7 @@ Status ProcessObserver::sample_process(const Process& process, const EvidenceSou
     auto request = observed.tracker.make_probe_request();
     if (request && observed.clock_reads && observed.tracker.has_unattributed_clock_reads())
       request->clock_call_addresses = observed.clock_reads->call_addresses;
+    if (request) request->has_uncounted_socket = has_uncounted_socket_ && !observed.tracker.has_polled();
     observed.pending_counters.loop = observed.probe.update_counts(*address_space, thread_id, request);
   }
   auto samples = sampler.sample_threads(verifier_.get(), queries.get_times().deadline);
@@ -185,6 +198,9 @@ Status ProcessObserver::sample_process(const Process& process, const EvidenceSou
                                        shared_memory.has_shared_wait(observed.pending_samples.back()) ||
                                        (observed.tracker.is_spinning_in_loop() &&
                                         shared_memory.can_reach_shared_memory(observed.pending_samples));
+    if (!observed.tracker.is_spinning_in_loop()) continue;
+    for (const ThreadSample& sample : observed.pending_samples)
+      observed.makes_system_calls |= is_in_system_call(*address_space, sample);
   }
   if (pages_) pages_->add_round(memory);
   if (!pages_ && has_run) pages_.emplace(memory, list_writable_memory(process, thread_memory_));
@@ -271,6 +287,10 @@ evidence::Thread ProcessObserver::describe_thread(const ObservedThread& observed
       thread.moved_data = std::max(thread.moved_data, Volume::kLittle);
   }
   thread.may_await_shared_memory = observed.may_await_shared_memory;
+  thread.makes_system_calls = observed.makes_system_calls;
+  if (const auto epoch = verifier_ ? verifier_->get_epoch() : std::nullopt;
+      epoch && observed.tracker.needs_memory_verification())
+    thread.memory_read_count = round_count_ - *epoch;
   if (!pages_) return thread;
   if (thread.is_busy &&
       pages_->computed_page_count >= (has_interpreter_ ? kMinRuntimePageCount : kMinComputedPageCount))

@@ -30,6 +30,7 @@ class ProcessObserver {
     ThreadCounters pending_counters;
     std::optional<ClockReads> clock_reads;  // Empty until its loop needs a proof.
     bool may_await_shared_memory = false;
+    bool makes_system_calls = false;
   };
 
   // Whether samples would equal those of the first round, because no thread has run since.
@@ -59,6 +60,7 @@ class ProcessObserver {
   uint64_t min_socket_byte_count_ = UINT64_MAX;
   evidence::Volume socket_traffic_ = evidence::Volume::kNone;
   bool exceeds_heartbeat_rate_ = false;  // On its sockets.
+  bool has_uncounted_socket_ = false;    // Only TCP has counters.
   ExitedWorkDetector exited_work_;
   bool has_new_thread_ = false;
   bool has_interpreter_ = false;

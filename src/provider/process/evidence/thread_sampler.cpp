@@ -12,6 +12,7 @@ namespace tgfs::process {
 namespace {
 
 constexpr uint64_t kSampledStackBytes = 32 << 10;
+constexpr uint64_t kReturnedFrameBytes = 72 << 10;
 constexpr uint64_t kRedZoneBytes = 128;  // A leaf function can keep variables below the stack pointer.
 constexpr uint64_t kPythonStackBytes = 16 << 10;  // A chunk of interpreter frames.
 // In glibc's `struct pthread`, from the list of robust mutexes to the end of the area that rseq updates.
@@ -104,7 +105,11 @@ Result<std::vector<ThreadSample>> ThreadSampler::sample_threads(const MemoryVeri
         std::max(snapshot.registers[unwind::kStackPointer].value_or(0), kRedZoneBytes) - kRedZoneBytes;
     sample.stack_words =
         read_resident_words(memory, sample.stack_address, sample.stack_address + kSampledStackBytes);
-    if (verifier != nullptr) sample.memory_words = verifier->read_volatile_words(memory);
+    if (verifier == nullptr) return;
+    sample.memory_words = verifier->read_volatile_words(memory);
+    const uint64_t end = (sample.stack_address + kRedZoneBytes) & -8;
+    const auto words = read_resident_words(memory, end - std::min(end, kReturnedFrameBytes), end);
+    sample.returned_frame_digest = digest_values(std::span(words));
   };
   auto captured_threads =
       python_.capture_threads(ThreadSelection::kAll, copy_python_values, copy_memory,

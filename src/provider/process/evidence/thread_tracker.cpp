@@ -29,6 +29,7 @@ constexpr uint64_t kMaxCallTimeoutMs = 240'000;
 constexpr uint64_t kMaxBreakpointSkidBytes = 64;
 constexpr uint64_t kMinPollCount = 8;             // Open MPI reads the clock in one of this many polls.
 constexpr size_t kMaxStateCountBetweenPolls = 3;  // More samples without a poll are of a computation.
+constexpr uint64_t kReturnedFrameKey = 4095;      // Neither the number of a register nor an address.
 // The stops of one round cost a thread less.
 constexpr Duration kMinIterationCpuTime = std::chrono::milliseconds(5);
 
@@ -227,7 +228,12 @@ void ThreadTracker::add_round(uint32_t round, std::span<const ThreadSample> samp
   has_used_cpu_ |= counters.schedule.cpu_time > counters_.schedule.cpu_time + kMinIterationCpuTime;
   counters_ = counters;
   last_time_ = last_sample.time;
-  for (const ThreadSample& sample : samples) add_sample(round, sample);
+  const size_t state_count = frame_history_.get_distinct_state_count();
+  std::vector<uint64_t> computing_positions;
+  for (const ThreadSample& sample : samples) add_sample(round, sample, computing_positions);
+  computation_.add_round(
+      round, samples.size(), computing_positions,
+      frame_history_.get_distinct_state_count() > state_count + kMaxStateCountBetweenPolls);
   has_computed_before_poll_ |= has_only_computed && has_polled();
   const bool has_iterated =
       mostly_sleeps() ? counters.wake_count > epoch_counters_.wake_count
@@ -286,7 +292,8 @@ void ThreadTracker::record_transfer(const ThreadSample& sample, const ThreadCoun
   last_wait_ = std::move(wait);
 }
 
-void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
+void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample,
+                               std::vector<uint64_t>& computing_positions) {
   const uint32_t program_line_count = count_program_lines(sample);
   const auto call = find_call(sample, program_line_count);
   const bool is_poll = call && call->kind == CallKind::kPoll;
@@ -355,6 +362,10 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
       !is_interpreting_ && own_frame_count == frame_count && (is_busy() || !has_polled());
   StateSample state = own_frame == nullptr || runs_own_code ? extract_state(sample, frame_count, is_computing)
                                                             : extract_state(sample, own_frame_count, false);
+  if (is_computing) computing_positions.push_back(state.position);
+  if (thread.is_library_thread && !is_running && sample.wait.kind != WaitKind::kGil) {
+    for (const FrameSample& frame : sample.frames) package_counters_.add_variables(frame.variables);
+  }
   if (sample.is_complete && !first_position_) first_position_ = state.position;
   has_other_position_ |= sample.is_complete && state.position != first_position_;
   const bool is_cyclic = is_poll && poll_cycle_.add_sample(round, state) && has_inner_loop() && !has_counter_;
@@ -368,6 +379,11 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
     for (const FrameSample& frame : std::span(sample.frames).first(frame_count))
       state.words.insert(state.words.end(), frame.references.begin(), frame.references.end());
     if (is_cyclic) state.cyclic_word_count = state.words.size();
+    // The calls between two waits leave what the kernel told them, such as the entries of a directory.
+    // Libraries that wait leave their own counters and deadlines.
+    if (!is_computing && !call && !has_polled() && !is_interpreting_ &&
+        shown_thread_.wait.kind != WaitKind::kCondition)
+      state.words.push_back({kReturnedFrameKey, false, sample.returned_frame_digest});
     std::ranges::remove_copy_if(
         sample.memory_words, std::back_inserter(state.words),
         [&](const StateWord& word) { return is_in_awaited_condition(sample, word.key); });
@@ -403,7 +419,8 @@ bool ThreadTracker::is_cycling() const {
 }
 
 Change ThreadTracker::get_recent_change(const StateHistory& history) const {
-  const Change change = history.get_change(is_busy());
+  // A recurrence before or after a computation says nothing about that computation.
+  const Change change = history.get_change(is_busy() && !computation_.get_first_round());
   const bool may_still_match = is_cycling() && history.get_unmatched_sample_count() < kMaxProofSampleCount;
   return change == Change::kOther && may_still_match ? Change::kUnknown : change;
 }
@@ -502,6 +519,7 @@ evidence::Thread ThreadTracker::describe_thread(bool is_alone) const {
   evidence::Thread thread = shown_thread_;
   thread.activity = classify_activity(is_alone);
   thread.is_busy = is_busy();
+  thread.has_counter = thread.is_library_thread && has_run() && package_counters_.has_counter();
   thread.handles_signals = thread.wait.kind == WaitKind::kSignal &&
                            (counters_.catches_user_signal || thread.wait.system_call == "rt_sigtimedwait");
   // A library that waits for data renews its timeout.
@@ -521,6 +539,7 @@ evidence::Thread ThreadTracker::describe_thread(bool is_alone) const {
           ? Volume::kBulk
           : classify_volume(transfer_round_count_ + (byte_count > 0 ? byte_count : storage_count),
                             last_time_ - first_time_);
+  if (counters_.loop.has_send_call) thread.moved_data = std::max(thread.moved_data, Volume::kLittle);
   if (last_wait_.has_unknown_count || has_unexplained_wake_ ||
       classify_volume(flushed_byte_count_, last_time_ - first_time_) == Volume::kBulk)
     thread.moved_data = std::max(thread.moved_data, Volume::kUnknown);
@@ -580,6 +599,9 @@ evidence::Thread ThreadTracker::describe_thread(bool is_alone) const {
     thread.memory_change = MemoryChange::kPending;
   // The states of a busy thread need to recur only from the first half of the observation.
   if (has_computed_before_poll_) thread.memory_change = MemoryChange::kOther;
+  // The result of a computation may be in memory that was first compared after it.
+  if (const auto round = computation_.get_first_round(); round && memory_epoch_ >= round)
+    thread.memory_change = MemoryChange::kOther;
   for (const std::string& location : locations_) {
     if (!has_polled() && location != thread.location && !location.empty())
       thread.loop_locations.push_back(location);

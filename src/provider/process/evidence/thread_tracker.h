@@ -7,6 +7,8 @@
 #include "base/evidence/calls.h"
 #include "base/sets/range_set.h"
 #include "provider/process/capture/thread_state.h"
+#include "provider/process/evidence/computation_detector.h"
+#include "provider/process/evidence/counter_detector.h"
 #include "provider/process/evidence/descriptor_waits.h"
 #include "provider/process/evidence/loop_probe.h"
 #include "provider/process/evidence/poll_cycle.h"
@@ -48,6 +50,7 @@ struct ThreadSample {
   std::vector<uint64_t> stack_words;
   std::vector<uint64_t> registers;      // All of them, if the thread was running.
   std::vector<StateWord> memory_words;  // As MemoryVerifier::read_volatile_words.
+  uint64_t returned_frame_digest = 0;   // Of the memory below the stack pointer. Only with a MemoryVerifier.
 };
 
 // The cumulative counters of a thread.
@@ -89,6 +92,7 @@ class ThreadTracker {
   // Returns nothing if samples suffice.
   std::optional<ProbeRequest> make_probe_request() const;
   bool has_run() const { return running_count_ > 0 || counters_.wake_count > first_counters_.wake_count; }
+  bool has_polled() const { return !poll_frame_.empty(); }
   bool is_spinning_in_call() const { return is_in_call() && running_count_ > 0; }
   // Whether it polls and reads a clock, which both the program and the library may do.
   bool has_unattributed_clock_reads() const {
@@ -111,16 +115,17 @@ class ThreadTracker {
   // state of another thread.
   RangeSet get_shared_stack_addresses() const;
   size_t count_bytes() const {
-    return frame_history_.count_bytes() + full_history_.count_bytes() + poll_cycle_.count_bytes();
+    return frame_history_.count_bytes() + full_history_.count_bytes() + poll_cycle_.count_bytes() +
+           computation_.count_bytes() + package_counters_.count_bytes();
   }
 
  private:
-  void add_sample(uint32_t round, const ThreadSample& sample);
+  // Appends the sample's position to `computing_positions` unless it is in a wait or poll.
+  void add_sample(uint32_t round, const ThreadSample& sample, std::vector<uint64_t>& computing_positions);
   void record_transfer(const ThreadSample& sample, const ThreadCounters& counters);
   evidence::Activity classify_activity(bool is_alone) const;
   bool is_busy() const { return 2 * computing_count_ > sample_count_; }
   bool is_in_call() const { return blocking_call_count_ == sample_count_; }
-  bool has_polled() const { return !poll_frame_.empty(); }
   bool is_polling() const { return has_polled() && blocking_call_count_ == 0 && !is_busy(); }
   bool has_inner_loop() const {
     return is_polling() && !mostly_sleeps() && frame_history_.has_other_change();
@@ -148,6 +153,8 @@ class ThreadTracker {
   StateHistory frame_history_;
   Range stack_range_{};  // Of the last sample.
   PollCycle poll_cycle_;
+  ComputationDetector computation_;
+  CounterDetector package_counters_;
 
   // The same with all other state of the process, in one epoch of its memory.
   StateHistory full_history_;

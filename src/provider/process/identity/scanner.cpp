@@ -118,7 +118,7 @@ std::optional<RankIdentity> ProcessScanner::find_rank(const Process& process) {
   if (!has_process()) return std::nullopt;
   for (const auto& [name, job] : snapshot->jobs) {
     for (const auto& [rank, pid] : job.rank_pids) {
-      if (pid == process.get_pid()) return RankIdentity{name, rank};
+      if (pid == process.get_pid()) return RankIdentity{name, rank, job.slurm_job};
     }
   }
   return std::nullopt;

@@ -25,6 +25,7 @@ using SnapshotPointer = std::shared_ptr<const ProcessSnapshot>;
 struct RankIdentity {
   std::string job_name;
   uint32_t rank = 0;
+  std::string slurm_job;
 };
 
 // Thread-safe.

@@ -162,7 +162,7 @@ static void run_read_beside_heartbeat(void) {
 static void run_inherited_lock(void) {
   int descriptor = open("lock", O_CREAT | O_RDWR, 0600);
   if (rank == 2) flock(descriptor, LOCK_EX);
-  if (rank == 2) sink = system("env -i setsid -f sleep 600");
+  if (rank == 2) sink = system("env -i setsid -f sleep infinity");
   close(descriptor);
   MPI_Barrier(MPI_COMM_WORLD);
   descriptor = open("lock", O_RDWR);

@@ -77,6 +77,31 @@ TEST(ThreadTrackerTest, ComputationBeforeTheFirstPollIsProgress) {
   EXPECT_EQ(describe_thread(32).memory_change, MemoryChange::kOther);
 }
 
+TEST(ThreadTrackerTest, RecurrenceMustSpanAComputation) {
+  const auto describe_thread = [](double result, uint32_t memory_epoch) {
+    ThreadTracker tracker;
+    ThreadCounters counters{.loop = {.is_counting = true, .iteration_count = 100}};
+    for (uint32_t round = 0; round < 8; ++round) {
+      std::vector samples(round == 4 ? 32 : 4, make_poll_sample(kFirstCallSite, 0));
+      for (uint64_t value = 0; ThreadSample & sample : samples) {
+        sample.frames.front().variables = {{1, false, std::bit_cast<uint64_t>(round < 4 ? 0.3 : result)}};
+        if (round != 4) continue;
+        sample = {.lines = {"main"}, .frame_indexes = {0}, .is_complete = true};
+        sample.frames = {{.instruction = kSecondCallSite}};
+        sample.registers.resize(unwind::kRegisterCount, value++);
+      }
+      counters.schedule.cpu_time += std::chrono::seconds(1);
+      const auto epoch = round < memory_epoch ? std::nullopt : std::optional(memory_epoch);
+      tracker.verify_memory(epoch, round);
+      tracker.add_round(round, samples, counters, epoch);
+    }
+    return tracker.describe_thread(true);
+  };
+  EXPECT_EQ(describe_thread(0.3, 2).memory_change, MemoryChange::kNone);
+  EXPECT_NE(describe_thread(0.7, 2).activity, evidence::Activity::kRepeats);
+  EXPECT_EQ(describe_thread(0.3, 5).memory_change, MemoryChange::kOther);
+}
+
 TEST(ThreadTrackerTest, SampleAtTheBreakpointHidesNoReturn) {
   ThreadSample in_call = make_poll_sample(kFirstCallSite, 0);
   in_call.lines.back() = "MPI_Barrier";

@@ -1,0 +1,43 @@
+#!/bin/bash
+# The driver of rank 1 has a pipe to its solver, and runs a command that stages an input at 1 MB/s, as rsync does.
+# The job is not `hung`. With trigger=0 the driver copies the input itself.
+# packages: libmpich-dev mpich
+. "$CASE_COMMON"
+trigger=1
+export trigger
+CC=mpicc.mpich compile_c solver -g << 'END'
+#include <mpi.h>
+#include <stdio.h>
+int main(void) {
+  int rank;
+  MPI_Init(0, 0);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  fclose(fopen(rank ? "ready.1" : "ready.0", "w"));
+  if (rank == 1) getchar();
+  MPI_Barrier(MPI_COMM_WORLD);
+  MPI_Finalize();
+}
+END
+cat > driver.py << 'END'
+import os, subprocess
+solver = subprocess.Popen("./solver", stdin=subprocess.PIPE, close_fds=False)
+if os.environ["PMI_RANK"] == "1":
+    if os.environ["trigger"] == "1":
+        subprocess.run(["python3", "stage_input.py"])
+    else:
+        import stage_input
+    solver.communicate(b"1")
+solver.wait()
+END
+cat > stage_input.py << 'END'
+import time
+with open("ready.input", "wb", 0) as file:
+    for _ in range(1800):
+        file.write(bytes(50000))
+        time.sleep(0.05)
+END
+start_session
+mpirun.mpich -n 2 python3 driver.py &
+wait_until has_files 3 'ready.*'
+run_tgfs diagnose
+expect_output '^(progressing|undetermined)'
