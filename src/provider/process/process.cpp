@@ -8,6 +8,7 @@
 #include <csignal>
 #include <filesystem>
 #include <functional>
+#include <thread>
 #include <unordered_map>
 
 namespace tgfs::process {
@@ -250,6 +251,9 @@ Result<Bytes> retry_after_exec(const Process& process, absl::FunctionRef<Result<
       return make_error(ESRCH, "the main thread has exited; thread_stacks shows the others");
     // A process can stay in its exit for long, while it closes a file on a hung file system.
     if (stat->is_exiting) return make_error(ESRCH, "process is exiting");
+    // One execve can outlast many attempts.
+    if (attempt > 0 && attempt + 1 < kMaxAttemptCount)
+      std::this_thread::sleep_for(std::chrono::microseconds(250 << attempt));
   }
   return make_error(EAGAIN, "the process called execve during each of {} attempts to read it",
                     kMaxAttemptCount);
