@@ -20,6 +20,8 @@ constexpr Duration kMaxWakeupCpuTime = std::chrono::microseconds(200);
 constexpr Duration kDebuggerPollInterval = std::chrono::milliseconds(10);
 constexpr Duration kHandlerTimeout = std::chrono::milliseconds(700);
 constexpr Duration kTraceStopObservationTime = std::chrono::milliseconds(100);
+// A traced thread sleeps less often than this on its way into a group stop.
+constexpr uint64_t kMinSleepCountAfterResume = 4;
 // After a longer gap between two polls, as in a paused node server, a debugger may have been missed.
 constexpr Duration kMaxObservationGap = std::chrono::milliseconds(500);
 // A lock, and the pipe of a lease.
@@ -339,9 +341,32 @@ void ProcessController::observe_main_thread(Stop& stop) {
   confirmation.time = stop_time;
 }
 
+bool ProcessController::has_left_traced_stop(Stop& stop) {
+  const Process& process = stop.hold->get_process();
+  const auto read_status = [&] {
+    return read_thread_status(process, process.get_pid()).value_or(ThreadStatus());
+  };
+  ThreadStatus thread = read_status();
+  // In another state, an execve could block is_in_group_stop.
+  if (thread.state != 't' && (thread.state != 'S' || !stop.has_rested_under_tracer)) return false;
+  if (is_in_group_stop(process)) {
+    if (std::exchange(stop.traced_sleep_count, thread.sleep_count) != thread.sleep_count ||
+        thread.state != 't')
+      stop.traced_stop_time = Clock::now();
+    stop.has_rested_under_tracer = Clock::now() >= stop.traced_stop_time + kTraceStopObservationTime;
+    return false;
+  }
+  if (!stop.has_rested_under_tracer) return false;
+  thread = read_status();
+  // SIGCONT would have woken the thread, so its parent has only waited for the stop.
+  if (thread.state == 't' && thread.sleep_count == stop.traced_sleep_count)
+    stop.has_rested_under_tracer = false;
+  return thread.state == 'S' || thread.sleep_count >= stop.traced_sleep_count + kMinSleepCountAfterResume;
+}
+
 bool ProcessController::was_resumed(Stop& stop) {
   if (stop.hold->is_obsolete() || is_resume_pending(stop.hold->get_process())) return true;
-  if (!stop.confirmation) return false;
+  if (!stop.confirmation) return has_left_traced_stop(stop);
   const Process& process = stop.hold->get_process();
   const Confirmation& first = *stop.confirmation;
   if (was_resumed_since(process, first.time)) return true;
@@ -565,7 +590,7 @@ bool ProcessController::observe_stop(Stop& stop) {
   // Under a tracer such as strace, the state is `t` instead.
   if (stop.signal_number == 0 && thread.state == 't' && !has_pending_signal(process, SIGSTOP))
     stop.hold->confirm_delivery();
-  if (stop.handler_deadline == kNever) return true;
+  if (stop.handler_deadline == kNever) return stop.confirmation || !has_left_traced_stop(stop);
   // The signal is blocked while its handler runs.
   if ((thread.blocked_signals & get_signal_bit(stop.signal_number)) != 0 || thread.tracer_id != 0 ||
       thread.state == 'D')

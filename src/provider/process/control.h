@@ -61,6 +61,10 @@ class ProcessController {
     // program's.
     int signal_number = 0;
     TimePoint handler_deadline = kNever;
+    // Of the main thread, when it was last seen in the group stop under a tracer, and since when.
+    uint64_t traced_sleep_count = UINT64_MAX;
+    TimePoint traced_stop_time;
+    bool has_rested_under_tracer = false;
     std::optional<QualifiedRank> rank;  // Of finish_rank_command.
   };
   struct ExternalStop {
@@ -72,6 +76,8 @@ class ProcessController {
   static Confirmation read_confirmation(const Process& process);
   // Whether another program or session has resumed the process, even if it is stopped again.
   static bool was_resumed(Stop& stop);
+  // The same for a stop that a tracer such as strace keeps from being confirmed.
+  static bool has_left_traced_stop(Stop& stop);
   // A debugger runs a thread without ending the stop, and /proc shows that only while it is attached. Updates
   // the confirmation after it has detached. Also notices a main thread that has left the stop.
   static void observe_main_thread(Stop& stop);
