@@ -6,6 +6,7 @@
 
 **Cause.** Such a stop looks like the effect of a blocked signal.
 
-**Fix.** None was attempted.
+**Fix.** SIGSTOP cannot be blocked, so a stop with that signal no longer counts. /proc shows the signal only from Linux 5.17 on, and
+until the parent has waited for the stop.
 
-**Test.** `tests/cases/leases/down_resumes_suspension_in_sigprocmask.sh`, an expected failure.
+**Test.** `tests/cases/leases/down_resumes_suspension_in_sigprocmask.sh`.

@@ -219,10 +219,11 @@ bool is_stop_signal(int number) {
 
 bool has_stopped_itself(const Process& process) {
   if (read_thread_status(process, process.get_pid()).value_or(ThreadStatus()).state != 'T') return false;
+  const bool may_have_been_blocked = process.read_stat().value_or(ProcessStat()).exit_code != SIGSTOP;
   return std::ranges::any_of(process.list_threads().value_or(std::vector<pid_t>()), [&](pid_t thread_id) {
     const auto [call, registers] = read_blocked_context(process, thread_id).value_or(BlockedContext());
     const uint64_t argument = registers[arch::kArgumentRegisters[call == SYS_tgkill ? 2 : 1]].value_or(0);
-    return call == SYS_rt_sigprocmask ||
+    return (call == SYS_rt_sigprocmask && may_have_been_blocked) ||
            (std::ranges::count(kSignalCalls, call) > 0 && is_stop_signal(static_cast<int>(argument)));
   });
 }

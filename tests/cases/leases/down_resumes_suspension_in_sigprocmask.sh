@@ -1,7 +1,6 @@
 #!/bin/bash
 # A rank that often changes its signal mask, as swapcontext does, has handled `signal TSTP` without a stop. Another program
 # later sends SIGSTOP, so `down` leaves the rank stopped. With trigger=0 the rank makes another system call.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c program -DTRIGGER=$trigger << 'END'
