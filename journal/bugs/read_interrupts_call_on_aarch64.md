@@ -1,16 +1,11 @@
 # Read interrupts call on aarch64
 
-**Found by** a review of the code (a model), on 5760c04.
+**Found by** a developer (a model), as a known bug of fefe657.
 
-**Symptom.** On aarch64 without perf events, a running thread that is interrupted just as it enters `epoll_wait`, `sigtimedwait`
-or a socket call with a timeout gets `EINTR`.
+**Symptom.** On aarch64 without perf events, a call that starts at the instant of a read can fail with `EINTR`. This is from reading the code.
 
-**Cause.** The result overwrites the call's first argument in `x0`, and ptrace does not show the kernel's copy, so tgfs cannot
-restart the call.
+**Cause.** The result has replaced the call's first argument by the time of the stop, so the tracer cannot restart it.
 
-**Fix.** Partial: a recent sleep of a process with an epoll descriptor delays the interrupt. An attempt at a restart failed. It
-set the call's number with `NT_ARM_SYSTEM_CALL`, so that `/proc/PID/syscall` shows that copy. But since commit 88b839ce497c, which
-stable kernels have too, that write replaces the copy with `x0`. On Debian's 6.1.197 under QEMU, 172 of 600 calls of a test
-program then failed with another error instead of `EINTR`.
+**Fix.** None. ptrace does not show the kernel's copy of that argument, and a restart with a guessed one would be worse than `EINTR`.
 
-**Test.** `RestartTest`, which is skipped on aarch64.
+**Test.** `tests/cases/read_effects/read_interrupts_call_on_aarch64.sh`, an expected failure that passes on x86-64 and was not run on aarch64.
