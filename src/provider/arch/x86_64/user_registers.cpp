@@ -35,6 +35,21 @@ constexpr auto kRegisterNames = std::to_array<std::pair<std::string_view, Regist
                                                                                             {"r14", kR14},
                                                                                             {"r15", kR15}});
 
+constexpr uint64_t k32BitCodeSegment = 0x23;
+constexpr uint64_t kLongModeCodeSegment = 0x33;
+// The calls of can_end_at_wakeup, with `socketcall` and `ipc`. Their header, asm/unistd_32.h, conflicts with
+// sys/syscall.h.
+constexpr auto kInterrupted32BitCalls =
+    std::to_array<uint64_t>({3,   4,   102, 117, 145, 146, 177, 187, 239, 247, 256, 313, 319, 337,
+                             345, 362, 364, 369, 370, 371, 372, 378, 379, 417, 420, 421, 426, 441});
+
+bool is_restartable(const user_regs_struct& registers) {
+  if (registers.cs == k32BitCodeSegment)
+    return std::ranges::count(kInterrupted32BitCalls, registers.orig_rax) > 0;
+  const bool is_tcdrain = registers.orig_rax == SYS_ioctl && registers.rsi == TCSBRK && registers.rdx != 0;
+  return is_tcdrain || can_end_at_wakeup(registers.orig_rax);
+}
+
 }  // namespace
 
 Registers convert_registers(const UserRegisters& user_registers) {
@@ -99,15 +114,12 @@ std::optional<VectorRegisters> read_vector_registers(pid_t thread_id) {
 
 void restart_system_call(pid_t thread_id, const UserRegisters& registers) {
   constexpr int64_t kRestartUnlessHandled = -514;  // -ERESTARTNOHAND
-  const user_regs_struct& values = registers.general;
-  const bool is_tcdrain = values.orig_rax == SYS_ioctl && values.rsi == TCSBRK && values.rdx != 0;
-  if (static_cast<int64_t>(values.rax) == -EINTR && (can_end_at_wakeup(values.orig_rax) || is_tcdrain)) {
+  if (static_cast<int64_t>(registers.general.rax) == -EINTR && is_restartable(registers.general)) {
     ptrace(PTRACE_POKEUSER, thread_id, offsetof(user_regs_struct, rax), kRestartUnlessHandled);
   }
 }
 
 std::optional<FinishedCall> find_finished_call(const UserRegisters& registers) {
-  constexpr uint64_t kLongModeCodeSegment = 0x33;
   if (registers.general.cs != kLongModeCodeSegment || static_cast<int64_t>(registers.general.orig_rax) < 0)
     return std::nullopt;
   // The kernel has prepared a restart, and the thread has stopped again before its return to user mode.
