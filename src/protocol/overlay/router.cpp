@@ -405,8 +405,7 @@ bool Router::may_be_in_transit(const Gather& gather, const Peer& peer, const Rou
     return false;
   // Its reply may also be queued behind those to earlier requests.
   const Duration link_silence = std::min(silence, running_time_ - peer.last_reply_time);
-  return std::max(link_silence, Duration{}) + timing_.get_keepalive_interval() <
-             peers_.estimate_handshake_time() ||
+  return std::max(link_silence, Duration{}) + timing_.hedge_delay < peers_.estimate_handshake_time() ||
          peers_.is_link_congested(peer);
 }
 
