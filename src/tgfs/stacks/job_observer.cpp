@@ -17,17 +17,6 @@ constexpr Duration kProofInterval = std::chrono::milliseconds(300);
 
 namespace {
 
-// Returns the part of a job's name that all groups of one MPI_Comm_spawn share.
-std::string get_job_family(const std::string& job) {
-  // Open MPI 4 numbers the groups in the low 16 bits of the name.
-  if (const auto number = parse_unsigned<uint32_t>(job); number && *number > UINT16_MAX)
-    return fmt::format("/{}", *number >> 16);
-  static const re2::LazyRE2 pattern{R"((mpich-.*-\d+|impi-\w+)\.\d+|(\w*(?:prte|mpirun|mpiexec).*)_\d+)"};
-  std::string hydra_family;
-  std::string prrte_family;
-  return RE2::FullMatch(job, *pattern, &hydra_family, &prrte_family) ? hydra_family + prrte_family : job;
-}
-
 RangeSet list_unseen_members(const tools::GroupReport& report) {
   RankNames names;
   RangeSet ranks = names.parse_set(report.document.value("missing_members", ""));
@@ -87,6 +76,16 @@ uint32_t count_compared_samples(const diagnosis::Observation& observation) {
 }
 
 }  // namespace
+
+std::string get_job_family(const std::string& job) {
+  // Open MPI 4 numbers the groups in the low 16 bits of the name.
+  if (const auto number = parse_unsigned<uint32_t>(job); number && *number > UINT16_MAX)
+    return fmt::format("/{}", *number >> 16);
+  static const re2::LazyRE2 pattern{R"((mpich-.*-\d+|impi-\w+)\.\d+|(\w*(?:prte|mpirun|mpiexec).*)_\d+)"};
+  std::string hydra_family;
+  std::string prrte_family;
+  return RE2::FullMatch(job, *pattern, &hydra_family, &prrte_family) ? hydra_family + prrte_family : job;
+}
 
 Result<JobObserver> JobObserver::open(client::Session& session, const Options& options) {
   if (const Status status = check_member_names(session, options); !status) return forward_error(status);

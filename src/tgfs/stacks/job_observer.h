@@ -52,6 +52,8 @@ class JobObserver {
   size_t first_compared_index_ = 0;
 };
 
+// Returns the part of a job's name that all groups of one MPI_Comm_spawn share.
+std::string get_job_family(const std::string& job);
 // Opens a group file with little content, whose reads show which ranks exist.
 Result<client::File> open_rank_list(client::Session& session, const Options& options);
 // Returns the members that have failed with ESRCH.

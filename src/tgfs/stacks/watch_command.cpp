@@ -146,6 +146,15 @@ bool is_slurm_alias(client::Session& session, const std::string& id) {
   return attributes || attributes.error().code == ENOTUNIQ;
 }
 
+// Whether the running job `job` and `other_job` are groups of one MPI_Comm_spawn.
+bool is_related_group(client::Session& session, const std::string& job, const std::string& other_job) {
+  if (get_job_family(job) != get_job_family(other_job)) return false;
+  if (!parse_unsigned<uint32_t>(job)) return true;
+  // Other launchers than Open MPI's give consecutive numbers to unrelated jobs.
+  const auto file = session.read_file(fmt::format("jobs/{}/0/communication", job));
+  return file && evidence::parse_communication(file->data).value_or(evidence::Communication()).library.starts_with("Open MPI");
+}
+
 // Returns another job of the Slurm job of `options.job` that is not hung at present, or an empty string.
 std::string find_active_step(client::Session& session, WatchOptions options) {
   const auto listing = session.list_directory("jobs");
@@ -250,6 +259,10 @@ Result<ExitStatus> watch_job(client::Session& session, const std::string& sessio
       if (entry.name == requested_job || (launcher && launcher->has_started(session, entry.name)))
         return entry.name;
     }
+    for (const DirectoryEntry& entry : listing->entries) {
+      if (job_argument.empty() && !requested_job.empty() && listing->missing_nodes.empty() && is_related_group(session, entry.name, requested_job))
+        return entry.name;
+    }
     const bool may_continue = !listing->missing_nodes.empty() || (launcher && launcher->may_be_alive());
     if (may_continue) return make_error(EHOSTUNREACH, "the job has no visible rank");
     if (launcher_status) return job;
@@ -285,15 +298,16 @@ Result<ExitStatus> watch_job(client::Session& session, const std::string& sessio
         for (const std::string& id : {session_job, name}) {
           if (is_slurm_alias(session, id)) slurm_alias = id;
         }
-        const bool is_inferred = !options.group && get_slurm_job().empty();
-        if (is_inferred) slurm_alias = read_slurm_job(session, name);
+        const std::string rank_slurm_job = options.group ? "" : read_slurm_job(session, name);
+        const bool is_inferred = get_slurm_job().empty();
+        if (is_inferred) slurm_alias = rank_slurm_job;
         slurm_start_time = query_start_time(get_slurm_job());
         if (slurm_start_time.empty() && !slurm_alias.empty() && (is_inferred || slurm_alias == name)) {
-          // If Slurm answers that it does not run the job, the number is another launcher's.
+          // The number can be another launcher's, or that of an ended allocation. The ranks' own job may have
+          // been requeued since they were seen.
           const auto state = query_job_state(slurm_alias);
-          if (state ? state != "RUNNING" && state != "SUSPENDED"
-                    : is_inferred || state.error().code == ENOENT)
-            slurm_alias.clear();
+          const Status status = check_job_state(slurm_alias, state);
+          if (!status && (status.error().code == ESHUTDOWN || slurm_alias != rank_slurm_job)) slurm_alias.clear();
         }
       }
       if (requested_job.empty() && !awaits_later_jobs) requested_job = name;

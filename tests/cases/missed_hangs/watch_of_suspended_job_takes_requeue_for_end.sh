@@ -24,7 +24,9 @@ start_session --slurm-job "$job_id" --launcher ssh --network 127.0.0.0/8
 record_squeue_calls
 "${as_user[@]}" timeout 60 tgfs watch "$job_id" --after 10s &
 watch_pid=$!
-for _ in 1 2; do poll_until 1 test -e queried || true; rm -f queried; done
+wait_until test -e queried
+rm queried
+poll_until 1 test -e queried || true  # The second query may have ended before the `rm`.
 ((!trigger)) || scontrol resume "$job_id"
 wait_until has_states '[RS]' "$(pgrep -x solver)"
 scontrol requeue "$job_id"
