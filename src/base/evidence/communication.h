@@ -47,6 +47,8 @@ enum class OperationKind : uint8_t {
 
 inline constexpr int64_t kAnyTag = -1;
 inline constexpr std::string_view kForeignGroupReason = "the communicator joins two groups or two jobs";
+// Ends `Communication::unknown_reason` if an unknown operation may be on such a communicator.
+inline constexpr std::string_view kIntercommunicatorSuffix = ", and the rank has an intercommunicator";
 
 // An empty field is unknown, or does not apply to the kind.
 struct Operation {

@@ -90,7 +90,7 @@ class MpichReader {
       communicators.push_back(world_ + index * layout_.communicator_bytes);
     for (const uint64_t communicator : communicators) {
       if (memory_.read_int(communicator + layout_.communicator_kind) != 0) {
-        has_intercommunicator_ = true;
+        state_.has_intercommunicator = true;
         continue;
       }
       communicators_[read_context(communicator)] = communicator;
@@ -168,7 +168,7 @@ class MpichReader {
     request.group = get_group(context);
     if (!request.group) {
       const bool is_freed =
-          !has_intercommunicator_ && !communicators_.contains(context - context % kContextSuffixCount);
+          !state_.has_intercommunicator && !communicators_.contains(context - context % kContextSuffixCount);
       request.unknown_reason = is_freed ? "the communicator has been freed" : kForeignGroupReason;
     }
     memory_.require(!request.group || request.peer < request.group->size, "a request");
@@ -262,7 +262,6 @@ class MpichReader {
   const uint64_t load_bias_;
   const uint64_t world_;
   std::map<uint32_t, uint64_t> communicators_;  // By context.
-  bool has_intercommunicator_ = false;
   std::map<uint64_t, GroupPointer> groups_;  // By communicator.
   std::set<uint64_t> workers_;
   State state_;

@@ -79,6 +79,9 @@ WaitGraph::WaitGraph(const Observation& observation, const std::vector<RankGroup
   // The highest ranks may be outside the selection.
   for (const CommunicationClass& other : communications)
     world_size_ = std::max<int64_t>(world_size_, other.communication.world_size);
+  may_await_intercommunicator_ = std::ranges::any_of(communications, [&](const CommunicationClass& other) {
+    return other.communication.unknown_reason.ends_with(evidence::kIntercommunicatorSuffix) && !(other.ranks & waiting_ranks_).empty();
+  });
   // The peers of locks, pipes and sockets do not wrap.
   for (const RankGroup& group : groups) {
     for (const auto& [ranks, wait] : group.peer_waits)
@@ -88,7 +91,7 @@ WaitGraph::WaitGraph(const Observation& observation, const std::vector<RankGroup
 }
 
 bool WaitGraph::has_foreign_peers() const {
-  return std::ranges::any_of(edges_, [](const Edge& edge) {
+  return may_await_intercommunicator_ || std::ranges::any_of(edges_, [](const Edge& edge) {
     return edge.operation.unknown_reason == evidence::kForeignGroupReason;
   });
 }

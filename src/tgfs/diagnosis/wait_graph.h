@@ -58,6 +58,7 @@ class WaitGraph {
   RangeSet waiting_ranks_;
   RangeSet ranks_with_unknown_peers_;
   mutable std::optional<RangeSet> cycle_ranks_;  // Computed on demand.
+  bool may_await_intercommunicator_ = false;
   int64_t world_size_ = 0;
 };
 
