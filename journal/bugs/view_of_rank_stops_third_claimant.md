@@ -6,6 +6,7 @@
 
 **Cause.** The first node failed the whole open with `ENOTUNIQ`, and so reported no claim.
 
-**Fix.** It reports the claim, and the name as undecided.
+**Fix.** It reports the claim too. Naming only the path as undecided made a subset of a named group `complete` without the
+node's other files, so the node still fails unless the error concerns one whole name.
 
-**Test.** `tests/cases/selection/view_of_rank_stops_third_claimant.sh`.
+**Test.** `tests/cases/selection/view_of_rank_stops_third_claimant.sh` and `ambiguous_rank_hides_files_of_view.sh`.

@@ -180,7 +180,8 @@ void MembershipBuilder::add_record(const OpenSpan& span, const OpenRecord& recor
     for (uint32_t offset = 0; offset < span.node_count; ++offset)
       visited_ranks_.emplace(span.first_node + offset, rank);
   }
-  for (const Absence& absence : record.undecided) add_cause(undecided_, span, absence);
+  for (const Absence& absence : record.undecided)
+    add_cause(absence.names.empty() ? node_failures_ : undecided_, span, absence);
   for (const Absence& absence : record.absent_ranks) {
     Causes& causes = absence.cause.code == ENOTUNIQ ? undecided_ : absent_ranks_;
     add_cause(absence.names.empty() ? unidentified_ranks_ : causes, span, absence);
@@ -205,6 +206,11 @@ void MembershipBuilder::add_record(const OpenSpan& span, const OpenRecord& recor
     merged.job_name = std::max(merged.job_name, scope.job_name);
     if (scope.run_id != 0 && !scope.job_name.empty()) run_ids_by_job_[scope.job_name].insert(scope.run_id);
   }
+}
+
+void MembershipBuilder::append_node_failures(std::vector<Failure>& failures) const {
+  for (const auto& [cause, affected] : node_failures_)
+    add_failure(failures, {.error = cause, .nodes = affected.nodes});
 }
 
 Result<Membership> MembershipBuilder::build_membership(const Path& path, const Roster& roster,

@@ -38,6 +38,8 @@ class MembershipBuilder {
     return (runs_.size() + excluded_.size() + claimed_ranks_.size()) * sizeof(NameRun);
   }
   bool has_excluded_match() const { return !excluded_.empty(); }
+  // Appends the nodes that have failed, but have sent a record for their claims. Its cause has no names.
+  void append_node_failures(std::vector<Failure>& failures) const;
 
  private:
   // Consecutive nodes that have equally many members.
@@ -97,6 +99,7 @@ class MembershipBuilder {
   std::vector<NodeId> claiming_nodes_;  // One for each element of `claimed_ranks_`.
   std::map<NodeId, std::map<std::string, QualifiedRank>> implied_ranks_;  // See OpenRecord.
   std::set<std::pair<NodeId, QualifiedRank>> visited_ranks_;
+  Causes node_failures_;
   Causes undecided_;
   Causes absent_ranks_;
   Causes unidentified_ranks_;

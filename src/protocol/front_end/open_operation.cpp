@@ -69,9 +69,10 @@ RangeSet find_answering_nodes(const Coverage& coverage) {
   return nodes;
 }
 
-Result<Membership> finish_open(OpenContext& context, const Roster& roster, const Coverage& coverage) {
+Result<Membership> finish_open(OpenContext& context, const Roster& roster, Coverage coverage) {
   if (coverage.violation) return tl::unexpected(*coverage.violation);
   if (!context.memory_status) return forward_error(context.memory_status);
+  context.builder->append_node_failures(coverage.failures);
   auto membership = context.builder->build_membership(
       context.path, roster,
       {context.targets.size(), context.targets - find_answering_nodes(coverage),

@@ -60,13 +60,10 @@ class PathWalker {
   Result<Expansion> expand_roots(std::span<const EntryPointer> roots) && {
     expansion_.memory = std::make_shared<MemoryReservation>(tree_.budget, options_.memory_use);
     for (const EntryPointer& root : roots) {
-      Status status = visit_entry(root, root, 0);
-      if (!status && is_visited_rank_ambiguous(status.error())) status = add_failed_lookup(status.error());
-      if (!status) return forward_error(status);
+      if (const Status status = visit_entry(root, root, 0); !status) return fail_node(status.error());
     }
-    if (expansion_.record.members.empty() && !expansion_.record.undecided.empty() &&
-        !is_visited_rank_ambiguous(expansion_.record.undecided.front().cause))
-      return tl::unexpected(expansion_.record.undecided.front().cause);
+    if (expansion_.record.members.empty() && !expansion_.record.undecided.empty())
+      return fail_node(expansion_.record.undecided.front().cause);
     if (!std::ranges::all_of(expansion_.matches, &Entry::is_shareable) ||
         !std::ranges::all_of(expansion_.predicate_files, &Entry::is_shareable)) {
       expansion_.job_version = 0;
@@ -75,9 +72,16 @@ class PathWalker {
   }
 
  private:
-  // Such an `error` must not fail the node, whose claim makes the rank ambiguous on the other nodes too.
   bool is_visited_rank_ambiguous(const Error& error) const {
     return error.code == ENOTUNIQ && !expansion_.record.visited_ranks.empty();
+  }
+
+  // The node's claim makes the rank ambiguous on the other nodes too.
+  Result<Expansion> fail_node(const Error& error) const {
+    if (!is_visited_rank_ambiguous(error)) return tl::unexpected(error);
+    return Expansion{
+        .record = {.undecided = {Absence{.cause = error}}, .visited_ranks = expansion_.record.visited_ranks},
+        .memory = expansion_.memory};
   }
 
   Status add_visited_ranks(Entry& directory) {
@@ -253,7 +257,8 @@ class PathWalker {
     prefix_.append(name).push_back('/');
     ++selector_index_;
     Status status = visit();
-    if (!status && is_visited_rank_ambiguous(status.error())) status = add_failed_lookup(status.error());
+    if (!status && selector_index_ == path_.get_selector_count() && is_visited_rank_ambiguous(status.error()))
+      status = add_failed_lookup(status.error());
     --selector_index_;
     prefix_.resize(previous_size);
     return status;
