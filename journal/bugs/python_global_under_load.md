@@ -7,7 +7,7 @@
 **Cause.** Every thread must be paused at once. One that runs for microseconds between sleeps rarely reaches the timer,
 and is rarely still asleep when the tracer gets a CPU. The earlier threads' pauses expire meanwhile.
 
-**Fix.** After a first attempt of at most 100 ms, the threads are stopped concurrently, each by its own tracer. That keeps the timer
+**Fix.** Partial. After a first attempt of at most 100 ms, the threads are stopped concurrently, each by its own tracer. That keeps the timer
 armed through sleeps below 2 ms which the kernel resumes exactly, and polls less often. A thread that was only seen in
 successive sleeps no longer counts as paused.
 
@@ -18,8 +18,9 @@ successive sleeps no longer counts as paused.
 | The timer stays armed | 2 of 24, and 3 of 6 under more load |
 | Also concurrent tracers | 1 of 7 |
 | Also the short first attempt, and no successive sleeps | 0 of 109; the slowest took 3.1 s |
-| Also less polling | 0 of 35; the slowest took 1.9 s |
+| Also less polling | 1 of 193 |
 
+A sleep also counts as a run between two reads of the signal mask. That cut the slowest of 8 first reads from 3.7 s to 1.9 s.
 A timer period of 10 µs gained nothing. With 24 threads and 8 spinning processes on one core, a read still takes about 10 s.
 
-**Test.** `tests/cases/deadlines/python_global_under_load.sh`.
+**Test.** `tests/cases/deadlines/python_global_under_load.sh`, still an expected failure, because one slow read fails it.

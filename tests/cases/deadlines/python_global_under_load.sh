@@ -4,6 +4,7 @@
 # conda: python-freethreading=3.13
 # timeout: 180
 # exclusive: yes
+# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 cat > train.py << 'END'

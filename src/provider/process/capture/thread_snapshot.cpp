@@ -277,6 +277,8 @@ Result<bool> SnapshotTaker::request_stop(bool has_slept) {
     record->ever_blocked_signals |= thread.blocked_signals;
   thread.blocked_signals |= record->ever_blocked_signals;
   const int signal_number = record->uses_signal_wait ? 0 : choose_ignored_signal(thread);
+  // A sleep proves a run too, and the timer rarely fires in a thread that runs only briefly.
+  if (has_slept && options.outlasts_short_sleeps) mask_timer_.reset();
   if (signal_number != 0 && !snapshot.blocked_context && !options.forbids_stop &&
       !record->timer.is_refused() && !has_observed_signal_mask()) {
     retry_time_ = Clock::now() + kSamplePollInterval;
