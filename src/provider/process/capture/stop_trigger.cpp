@@ -32,8 +32,10 @@ constexpr Duration kMinCpuTimeWithoutTransfer = 20ms;
 // Of a pipe, and of the buffers of stdio and Python.
 constexpr int64_t kPipeCapacity = 64 << 10;
 constexpr int64_t kStreamBufferCapacity = 8 << 10;
-// Of the lines that a rank prints one at a time.
-constexpr int64_t kMaxLineBytes = 512;
+// Of the buffer that stdio gives a terminal.
+constexpr int64_t kMaxLineBytes = 1024;
+// Exceeds the unread bytes that a pseudoterminal holds.
+constexpr int64_t kTerminalCapacity = 32 << 10;
 // Every MPI rank has a TCP connection to its launcher.
 constexpr int64_t kMaxLauncherTrafficBytes = 1 << 20;
 
@@ -55,9 +57,28 @@ bool is_blocking(const Process& process, int descriptor) {
 bool is_active_terminal(const Process& process, int descriptor, std::string_view target) {
   constexpr time_t kMaxAgeSeconds = 9;  // Linux updates a terminal's modification time in steps of 8 s.
   struct stat status {};
-  return (target.starts_with("/dev/pts/") || target.starts_with("/dev/tty")) &&
+  return target.starts_with("/dev/pts/") &&
          fstatat(process.get_directory(), fmt::format("fd/{}", descriptor).c_str(), &status, 0) == 0 &&
          time(nullptr) - status.st_mtime <= kMaxAgeSeconds && is_blocking(process, descriptor);
+}
+
+// Returns all bytes that the nearest ancestor with a pseudoterminal's master, such as mpirun, has read.
+std::optional<int64_t> count_terminal_reader_bytes(const Process& process) {
+  const auto read_number = [](const Process& owner, const std::string& file_name, std::string_view name) {
+    return parse_leading_number(find_field(owner.read_file(file_name).value_or(""), name).value_or(""));
+  };
+  const auto is_master = [](int /*descriptor*/, std::string_view target) {
+    return target.ends_with("/ptmx");
+  };
+  for (auto pid = static_cast<pid_t>(read_number(process, "status", "PPid"));;) {
+    const auto ancestor = Process::open_directory(pid);
+    if (!ancestor) return std::nullopt;
+    if (has_descriptor(**ancestor, is_master)) {
+      const auto byte_count = static_cast<int64_t>(read_number(**ancestor, "io", "rchar"));
+      return byte_count != 0 ? std::optional(byte_count) : std::nullopt;
+    }
+    pid = static_cast<pid_t>(read_number(**ancestor, "status", "PPid"));
+  }
 }
 
 // Returns nothing if the process can make calls that /proc/PID/io and a SocketMonitor both miss.
@@ -141,7 +162,8 @@ bool TransferHistory::has_transferred_without_sleep(const Process& process, pid_
   if (written_count > kTerminalChunkBytes + std::max<int64_t>(call_count - 1, 0) * kMaxLineBytes &&
       read_count < written_count / 2 &&
       has_descriptor(process, std::bind_front(is_active_terminal, std::cref(process))) &&
-      !uses_tcp(process, counters.channel_byte_count))
+      !uses_tcp(process, counters.channel_byte_count) &&
+      may_have_reached_terminal(process, counters.channel_byte_count))
     has_new_transfer_ = true;
   return has_new_transfer_;
 }
@@ -156,6 +178,15 @@ bool TransferHistory::uses_tcp(const Process& process, int64_t channel_byte_coun
   });
   tcp_check_time_ = Clock::now();
   return uses_tcp_;
+}
+
+bool TransferHistory::may_have_reached_terminal(const Process& process, int64_t channel_byte_count) {
+  const std::optional<int64_t> read_count = count_terminal_reader_bytes(process);
+  if (!read_count) return false;
+  // Each of the two differences takes its counters in the order in which a delay cannot exempt the thread.
+  const int64_t difference = channel_byte_count - terminal_reader_byte_count_.exchange(*read_count);
+  min_unread_byte_count_ = std::min<int64_t>(min_unread_byte_count_, difference);
+  return channel_byte_count - *read_count <= min_unread_byte_count_ + kTerminalCapacity;
 }
 
 void TransferHistory::record_blocked_call(const BlockedContext& context) {

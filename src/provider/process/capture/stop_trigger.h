@@ -35,6 +35,9 @@ class TransferHistory {
  private:
   // Whether the process's TCP connections can account for the thread's `channel_byte_count`.
   bool uses_tcp(const Process& process, int64_t channel_byte_count);
+  // Whether the reader of the process's terminal has kept up with the thread's `channel_byte_count`. If not,
+  // that includes writes to a socket or a file.
+  bool may_have_reached_terminal(const Process& process, int64_t channel_byte_count);
 
   std::mutex mutex_;
   uint64_t sleep_count_ = 0;
@@ -51,6 +54,8 @@ class TransferHistory {
   std::atomic<bool> has_new_transfer_ = false;
   std::atomic<bool> uses_tcp_ = false;
   std::atomic<TimePoint> tcp_check_time_;
+  std::atomic<int64_t> terminal_reader_byte_count_ = 0;
+  std::atomic<int64_t> min_unread_byte_count_ = 0;  // Negative, since that reader has other input.
   TimePoint observation_time_;
   TimePoint interrupt_time_;
 };
