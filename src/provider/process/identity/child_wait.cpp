@@ -33,7 +33,8 @@ bool is_notified_of_exits(const Process& process, pid_t thread_id) {
          std::ranges::any_of(list_ids(process.get_pinned_path("fd").c_str()).value_or(no_ids), is_pidfd);
 }
 
-ChildWait classify_call(const BlockedContext& context, unwind::Memory& memory, uint64_t& long_wait_digest) {
+ChildWait classify_call(const BlockedContext& context, unwind::Memory& memory, bool is_interrupted,
+                        uint64_t& long_wait_digest) {
   // During this call, the mask in /proc lacks the awaited signals.
   if (context.system_call == SYS_rt_sigtimedwait) return ChildWait::kPossible;
   std::array<uint64_t, 6> arguments{};
@@ -45,12 +46,13 @@ ChildWait classify_call(const BlockedContext& context, unwind::Memory& memory, u
       type->shape == Shape::kFutex
           ? arguments[3] != 0  // Its timeout.
           : read_call_timeout_ms(memory, *type, arguments).value_or(UINT64_MAX) <= kMaxPollingIntervalMs;
-  // A stop overwrites the timeout of `sleep` or `select` with the remaining time.
+  // A stop overwrites the timeout of `sleep` with the remaining time.
   const uint64_t digest =
       compute_digest(fmt::format("{} {}", context.registers[unwind::kStackPointer].value_or(0),
                                  fmt::join(arguments, " ")))
           .low;
-  if (is_polling && digest != long_wait_digest) return ChildWait::kPossible;
+  const bool is_same_call = std::exchange(long_wait_digest, 0) == digest && is_interrupted;
+  if (is_polling && !is_same_call) return ChildWait::kPossible;
   long_wait_digest = digest;
   const bool is_input =
       type->number == SYS_read || type->shape == Shape::kPoll || type->shape == Shape::kSelect;
@@ -72,7 +74,9 @@ ChildWait read_child_wait(const Process& process, pid_t thread_id, ProcessInfo& 
   if (is_waiting_for_exit(context)) return ChildWait::kExit;
   if (info.library != CommunicationLibrary::kNone) return ChildWait::kNone;
   if (!context || is_notified_of_exits(process, thread_id)) return ChildWait::kPossible;
-  return classify_call(*context, *memory, info.long_wait_digest);
+  const char state = read_thread_status(process, thread_id).value_or(ThreadStatus()).state;
+  const bool is_interrupted = context->system_call == SYS_restart_syscall || state == 'T' || state == 't';
+  return classify_call(*context, *memory, is_interrupted, info.long_wait_digest);
 }
 
 }  // namespace tgfs::process
