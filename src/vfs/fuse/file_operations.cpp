@@ -243,7 +243,7 @@ void apply_write(fuse_req_t request, const char* data, size_t size, off_t offset
   handle.file->set_write_flags(info->flags);
   if (is_append && handle.file->has_group_size()) handle.write_position.record_append(position, size);
   if (is_append && (handle.file->has_group_size() || handle.inode->status.size))
-    handle.write_position.record_append_end(position + size);
+    handle.write_position.record_append_range(position, size, handle.file->has_group_size());
   if (const uint64_t written_size = take_written_size(request, *info, position, size)) {
     if (const auto end = handle.split_write.write_end)
       handle.write_position.record_write(position + written_size, *end);

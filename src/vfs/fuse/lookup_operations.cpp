@@ -173,6 +173,7 @@ void get_attributes(fuse_req_t request, const InodePointer& inode, fuse_file_inf
       is_open_directory ? std::optional(make_stat(*inode)) : std::nullopt);
   if (is_open_directory) return stat_open_directory(request, *inode, reply);
   if (!is_open) return state.file_system.stat_path(inode->path, reply);
+  handle->second.write_position.record_size(0, /*is_uniform=*/true);
   // The path may lead to another file by now.
   const bool may_be_upload = !inode->status.version && inode->path.find("/upload/") != std::string::npos;
   handle->second.file->read_version(

@@ -29,7 +29,7 @@ void WritePosition::record_size(uint64_t size, bool is_uniform) {
   hole_.reset();
   assumed_ends_.reset();
   if (!is_uniform) assumed_ends_.emplace(size, size);
-  if (is_uniform) unverified_appends_.reset();
+  if (is_uniform) min_append_position_.reset();
 }
 
 void WritePosition::record_seek_to_end(uint64_t size) {
@@ -39,18 +39,20 @@ void WritePosition::record_seek_to_end(uint64_t size) {
 
 void WritePosition::record_append(uint64_t position, uint64_t size) {
   assumed_ends_ = {assumed_ends_ ? assumed_ends_->first : position, position + size};
-  if (unverified_appends_ && unverified_appends_->second == position) {
-    unverified_appends_->second += size;
-  } else {
-    unverified_appends_ =
-        is_size_verified_ ? std::nullopt : std::optional(std::pair(position, position + size));
+}
+
+void WritePosition::record_append_range(uint64_t position, uint64_t size, bool is_group) {
+  if (!min_append_position_ || append_end_ != position) {
+    // A caller that knows the size before its appends may restore it.
+    min_append_position_ = is_group && !is_size_verified_ ? position : position + 1;
   }
+  append_end_ = position + size;
 }
 
 void WritePosition::record_truncation(uint64_t size) {
   record_size(size, /*is_uniform=*/true);
   append_end_.reset();
-  unverified_appends_.reset();
+  min_append_position_.reset();
 }
 
 bool WritePosition::is_extension(uint64_t size) const {
@@ -59,8 +61,7 @@ bool WritePosition::is_extension(uint64_t size) const {
 
 std::optional<uint64_t> WritePosition::find_assumed_size(uint64_t offset) const {
   if (offset == append_end_) return offset;
-  if (unverified_appends_ && offset >= unverified_appends_->first && offset <= unverified_appends_->second)
-    return unverified_appends_->second;
+  if (min_append_position_ && offset >= *min_append_position_ && offset < append_end_) return append_end_;
   if (hole_ && (offset == hole_->first || offset == hole_->second)) return hole_->first;
   if (!assumed_ends_ || offset == 0 || (offset != assumed_ends_->first && offset != assumed_ends_->second))
     return std::nullopt;

@@ -32,9 +32,8 @@ class WritePosition {
   bool is_hole_start(uint64_t offset) const { return hole_ && offset == hole_->first; }
   // Records an append to a group, for which the kernel assumed that the members end at `position`.
   void record_append(uint64_t position, uint64_t size);
-  // Records the file position after any append. The kernel derives it from its cached size, which may be
-  // stale.
-  void record_append_end(uint64_t position) { append_end_ = position; }
+  // Records the file positions of any append. The kernel derives them from its cached size, which may be stale.
+  void record_append_range(uint64_t position, uint64_t size, bool is_group);
   void record_truncation(uint64_t size);
   // Whether `size` is the position of record_hole, and no member was larger.
   bool is_extension(uint64_t size) const;
@@ -53,8 +52,8 @@ class WritePosition {
   std::optional<std::pair<uint64_t, uint64_t>> assumed_ends_;
   std::optional<std::pair<uint64_t, uint64_t>> hole_;  // The arguments of record_hole.
   std::optional<uint64_t> append_end_;
-  // The file positions of consecutive appends by a caller that knows no common size of the members.
-  std::optional<std::pair<uint64_t, uint64_t>> unverified_appends_;
+  // Of the consecutive appends up to `append_end_`, unless the caller has been told the real size since.
+  std::optional<uint64_t> min_append_position_;
   bool is_size_verified_ = false;
 };
 
