@@ -21,6 +21,8 @@ namespace tgfs {
 namespace {
 
 constexpr Duration kRecoveryStallTimeout = std::chrono::seconds(3);
+// Without a roster, a daemon below a relay joins only after it has missed its parent for up to 8 s.
+constexpr Duration kRejoinStallTimeout = std::chrono::seconds(12);
 
 // Returns the daemons that are still not up.
 Result<MessagesByName> wait_for_roster(const SessionDirectory& session, std::optional<size_t> daemon_count,
@@ -175,11 +177,13 @@ Result<ExitStatus> reattach_daemons(const SessionDirectory& session, const Launc
     return report_session(session, plan, "recovered", failures);
   };
   if (Status status = kill_incompatible_daemons(session, plan); !status) return forward_error(status);
+  const bool needs_rejoin = !has_saved_roster(session) && !has_incompatible_roster(session) && plan.hosts.size() > plan.fan_out;
+  const Duration stall_timeout = needs_rejoin ? kRejoinStallTimeout : kRecoveryStallTimeout;
   const Result<std::string> address = restart_front_end(session, plan);
   if (!address) return forward_error(address);
   Result<ExitStatus> status =
       save_plan(session, plan)
-          .and_then([&] { return wait_for_roster(session, std::nullopt, kRecoveryStallTimeout); })
+          .and_then([&] { return wait_for_roster(session, std::nullopt, stall_timeout); })
           .and_then(report_recovery);
   if (status || status.error().code != EHOSTUNREACH || !request.plan.has_launcher()) return status;
   // New node servers take over the records of the processes that the old ones stopped.
