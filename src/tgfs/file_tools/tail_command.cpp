@@ -308,8 +308,7 @@ Status reopen_nodes(client::Session& session, const std::string& path, const std
   // The quorum applies to the first open, which has all nodes.
   if (const size_t index = suffix.find(":quorum="); index < suffix.find('/'))
     suffix.erase(index, suffix.find_first_of(":/", index + 1) - index);
-  auto file =
-      session.open_file(fmt::format("nodes/@{}{}", members, suffix), O_RDWR | O_CREAT);
+  auto file = session.open_file(fmt::format("nodes/@{}{}", members, suffix), O_RDWR | O_CREAT);
   if (!file) return file.error().code == ENOTCONN ? forward_error(file) : Status();
   Follower successor(std::move(*file), /*should_follow=*/true, positions);
   const Result<std::vector<std::string>> nodes =

@@ -177,7 +177,8 @@ Result<ExitStatus> reattach_daemons(const SessionDirectory& session, const Launc
     return report_session(session, plan, "recovered", failures);
   };
   if (Status status = kill_incompatible_daemons(session, plan); !status) return forward_error(status);
-  const bool needs_rejoin = !has_saved_roster(session) && !has_incompatible_roster(session) && plan.hosts.size() > plan.fan_out;
+  const bool needs_rejoin =
+      !has_saved_roster(session) && !has_incompatible_roster(session) && plan.hosts.size() > plan.fan_out;
   const Duration stall_timeout = needs_rejoin ? kRejoinStallTimeout : kRecoveryStallTimeout;
   const Result<std::string> address = restart_front_end(session, plan);
   if (!address) return forward_error(address);

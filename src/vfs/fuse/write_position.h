@@ -32,7 +32,8 @@ class WritePosition {
   bool is_hole_start(uint64_t offset) const { return hole_ && offset == hole_->first; }
   // Records an append to a group, for which the kernel assumed that the members end at `position`.
   void record_append(uint64_t position, uint64_t size);
-  // Records the file positions of any append. The kernel derives them from its cached size, which may be stale.
+  // Records the file positions of any append. The kernel derives them from its cached size, which may be
+  // stale.
   void record_append_range(uint64_t position, uint64_t size, bool is_group);
   void record_truncation(uint64_t size);
   // Whether `size` is the position of record_hole, and no member was larger.
