@@ -27,12 +27,9 @@ struct CallerDescriptor {
     return target.ends_with(path) || target.ends_with(path + " (deleted)");
   }
 
-  std::string read_information() const {
-    return read_file(link_path.parent_path().parent_path() / "fdinfo" / link_path.filename()).value_or("");
-  }
-
   std::optional<uint64_t> read_field(std::string_view label, int base) const {
-    const std::string text = read_information();
+    const std::string text =
+        read_file(link_path.parent_path().parent_path() / "fdinfo" / link_path.filename()).value_or("");
     const size_t index = text.find(label);
     if (index == std::string::npos) return std::nullopt;
     return parse_leading_number(std::string_view(text).substr(index + label.size()), base);
@@ -83,13 +80,19 @@ std::optional<FileVersion> read_cached_version(const CallerDescriptor& descripto
   return make_file_version(status, /*is_size_unknown=*/false, may_be_shared(get_mount_kind(file.get())));
 }
 
+// `flock FILE COMMAND` leaves COMMAND a descriptor that only holds the lock. Any other program may lock its
+// source.
+bool is_held_by_flock_command(const CallerDescriptor& descriptor) {
+  const std::optional<uint64_t> pid = descriptor.read_field("FLOCK  ADVISORY  WRITE ", 10);
+  return pid && read_file(fmt::format("/proc/{}/comm", *pid)).value_or("") == "flock\n";
+}
+
 bool is_unread_source(const CallerDescriptor& descriptor) {
   // A driver can take its locks to describe a descriptor.
   if (descriptor.target.starts_with("/dev/") && !descriptor.target.starts_with("/dev/shm/")) return false;
-  // `flock FILE COMMAND` leaves COMMAND a descriptor that only holds the lock.
   return descriptor.read_position() == uint64_t{0} &&
          (descriptor.read_field("flags:\t", 8).value_or(O_PATH) & (O_ACCMODE | O_PATH | O_DIRECTORY)) == 0 &&
-         descriptor.read_information().find("FLOCK  ADVISORY  WRITE") == std::string::npos;
+         !is_held_by_flock_command(descriptor);
 }
 
 SystemCall read_system_call(pid_t thread) {
