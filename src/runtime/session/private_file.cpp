@@ -1,5 +1,6 @@
 #include "runtime/session/private_file.h"
 
+#include <fnmatch.h>
 #include <sys/stat.h>
 
 #include <cstdio>
@@ -79,7 +80,7 @@ Status write_private_file(const std::string& path, std::string_view content, IfE
     if (if_exists == IfExists::kKeep) return {};
     if (!S_ISREG(existing.st_mode)) return make_error(EEXIST, "cannot replace {}: not a regular file", path);
   }
-  std::string temporary_path = path + ".XXXXXX";
+  std::string temporary_path = path + ".tgfs.XXXXXX";
   FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
   if (!file) return make_system_error("cannot create " + path);
   Status status;
@@ -89,6 +90,10 @@ Status write_private_file(const std::string& path, std::string_view content, IfE
   }
   unlink(temporary_path.c_str());
   return status;
+}
+
+bool is_temporary_file_name(const std::string& name, const std::string& final_name) {
+  return fnmatch((final_name + ".tgfs.??????").c_str(), name.c_str(), 0) == 0;
 }
 
 Status write_output_file(const std::string& path, std::string_view content) {

@@ -2,10 +2,12 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 #include <cstdlib>
 #include <filesystem>
+#include <functional>
 #include <thread>
 
 #include "base/common/file_descriptor.h"
@@ -299,6 +301,12 @@ Result<uint64_t> SessionDirectory::increment_epoch() const {
 
 void SessionDirectory::clear_state() const {
   if (is_missing(*handle_, kMarkerName)) return;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path_, error), end; entry != end; entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    if (std::ranges::any_of(kFileNames, std::bind_front(is_temporary_file_name, name)))
+      unlinkat(handle_->get(), name.c_str(), 0);
+  }
   for (size_t index = 0; index < kFileNames.size(); ++index) {
     if (const auto state = static_cast<SavedState>(index); state != SavedState::kEpoch) remove_state(state);
   }

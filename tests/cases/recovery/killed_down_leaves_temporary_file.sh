@@ -2,7 +2,6 @@
 # `tgfs down` is killed while it saves its record. The next `down` leaves no temporary file. With trigger=0 there is only
 # that one.
 # packages: strace
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 use_mock_ssh same_host
