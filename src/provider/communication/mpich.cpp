@@ -262,7 +262,7 @@ class MpichReader {
   const uint64_t load_bias_;
   const uint64_t world_;
   std::map<uint32_t, uint64_t> communicators_;  // By context.
-  std::map<uint64_t, GroupPointer> groups_;  // By communicator.
+  std::map<uint64_t, GroupPointer> groups_;     // By communicator.
   std::set<uint64_t> workers_;
   State state_;
 };

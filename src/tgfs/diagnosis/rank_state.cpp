@@ -60,9 +60,16 @@ bool awaits_only_job(const Thread& thread) {
 bool may_await_any_command(const Thread& thread) {
   const Wait& wait = thread.wait;
   if (thread.is_library_thread && thread.index != 0 && wait.kind != WaitKind::kSocket) return false;
+  // A worker shares its semaphores with its parent.
+  if (thread.child_index && wait.kind == WaitKind::kCondition && thread.activity == Activity::kIdle)
+    return false;
   if (thread.has_outside_peer || thread.may_await_shared_memory) return true;
   if (wait.kind == WaitKind::kNone) return thread.makes_system_calls || !thread.is_busy;
   if (thread.activity != Activity::kIdle) return true;
+  // A command that holds this anonymous pipe is connected. An event loop awaits its own socket pair.
+  if (wait.peer.kind == Peer::Kind::kSelf && wait.object.empty() &&
+      (wait.kind == WaitKind::kPipe || wait.system_call.starts_with("epoll")))
+    return false;
   // The `open` may be of a FIFO.
   if (wait.kind == WaitKind::kFile)
     return wait.system_call.starts_with("open") || wait.system_call == "creat";

@@ -80,7 +80,8 @@ WaitGraph::WaitGraph(const Observation& observation, const std::vector<RankGroup
   for (const CommunicationClass& other : communications)
     world_size_ = std::max<int64_t>(world_size_, other.communication.world_size);
   may_await_intercommunicator_ = std::ranges::any_of(communications, [&](const CommunicationClass& other) {
-    return other.communication.unknown_reason.ends_with(evidence::kIntercommunicatorSuffix) && !(other.ranks & waiting_ranks_).empty();
+    return other.communication.unknown_reason.ends_with(evidence::kIntercommunicatorSuffix) &&
+           !(other.ranks & waiting_ranks_).empty();
   });
   // The peers of locks, pipes and sockets do not wrap.
   for (const RankGroup& group : groups) {
@@ -92,8 +93,8 @@ WaitGraph::WaitGraph(const Observation& observation, const std::vector<RankGroup
 
 bool WaitGraph::has_foreign_peers() const {
   return may_await_intercommunicator_ || std::ranges::any_of(edges_, [](const Edge& edge) {
-    return edge.operation.unknown_reason == evidence::kForeignGroupReason;
-  });
+           return edge.operation.unknown_reason == evidence::kForeignGroupReason;
+         });
 }
 
 const RangeSet& WaitGraph::find_cycle_ranks() const {

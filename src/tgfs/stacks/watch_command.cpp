@@ -152,7 +152,9 @@ bool is_related_group(client::Session& session, const std::string& job, const st
   if (!parse_unsigned<uint32_t>(job)) return true;
   // Other launchers than Open MPI's give consecutive numbers to unrelated jobs.
   const auto file = session.read_file(fmt::format("jobs/{}/0/communication", job));
-  return file && evidence::parse_communication(file->data).value_or(evidence::Communication()).library.starts_with("Open MPI");
+  return file && evidence::parse_communication(file->data)
+                     .value_or(evidence::Communication())
+                     .library.starts_with("Open MPI");
 }
 
 // Returns another job of the Slurm job of `options.job` that is not hung at present, or an empty string.
@@ -260,7 +262,8 @@ Result<ExitStatus> watch_job(client::Session& session, const std::string& sessio
         return entry.name;
     }
     for (const DirectoryEntry& entry : listing->entries) {
-      if (job_argument.empty() && !requested_job.empty() && listing->missing_nodes.empty() && is_related_group(session, entry.name, requested_job))
+      if (job_argument.empty() && !requested_job.empty() && listing->missing_nodes.empty() &&
+          is_related_group(session, entry.name, requested_job))
         return entry.name;
     }
     const bool may_continue = !listing->missing_nodes.empty() || (launcher && launcher->may_be_alive());
@@ -307,7 +310,8 @@ Result<ExitStatus> watch_job(client::Session& session, const std::string& sessio
           // been requeued since they were seen.
           const auto state = query_job_state(slurm_alias);
           const Status status = check_job_state(slurm_alias, state);
-          if (!status && (status.error().code == ESHUTDOWN || slurm_alias != rank_slurm_job)) slurm_alias.clear();
+          if (!status && (status.error().code == ESHUTDOWN || slurm_alias != rank_slurm_job))
+            slurm_alias.clear();
         }
       }
       if (requested_job.empty() && !awaits_later_jobs) requested_job = name;
