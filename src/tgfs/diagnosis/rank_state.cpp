@@ -223,8 +223,7 @@ std::optional<State> derive_state_from_thread(const Finding& own, const Finding&
   if (thread.is_unconnected && only_awaits_exit(thread)) return std::nullopt;
   if (thread.is_orphan && (!thread.is_busy || thread.has_uncertain_origin)) {
     // It may only be a monitor, so it never proves progress.
-    if (!(thread.is_unconnected ? context.may_await_unconnected_command() : context.may_await_orphan()))
-      return std::nullopt;
+    if (!context.may_await_command(thread)) return std::nullopt;
     if (other.state == State::kAdvances) return State::kChanges;
   }
   const bool awaits_child = waiter.activity == Activity::kIdle && waiter.wait.peer.kind == Peer::Kind::kChild;

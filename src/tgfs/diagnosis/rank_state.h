@@ -63,6 +63,9 @@ class JobContext {
   bool may_await_orphan() const { return may_await_orphan_; }
   // The same for a command without a channel to its rank.
   bool may_await_unconnected_command() const { return may_await_unconnected_command_; }
+  bool may_await_command(const evidence::Thread& orphan) const {
+    return orphan.is_unconnected ? may_await_unconnected_command_ : may_await_orphan_;
+  }
   // Whether ranks that wait for other ranks have such a thread too, such as a heartbeat or an idle worker.
   bool is_background_thread(const evidence::Thread& thread) const;
 

@@ -8,6 +8,7 @@
 #include "base/evidence/calls.h"
 #include "base/sets/abbreviation.h"
 #include "base/sets/name_set.h"
+#include "tgfs/diagnosis/rank_groups.h"
 #include "tgfs/stacks/group_selection.h"
 
 namespace tgfs::stacks {
@@ -61,12 +62,14 @@ bool may_have_related_job(client::Session& session, const std::string& job,
 
 // Returns the number of the latest samples that every comparison of memory covers.
 uint32_t count_compared_samples(const diagnosis::Observation& observation) {
+  const diagnosis::JobContext context = diagnosis::make_job_context(observation);
   uint32_t count = observation.sample_count;
   for (const auto& [ranks, evidence] : observation.classes) {
     // Each new child would start another comparison.
     const bool has_new_children = evidence.has_unobserved_work || evidence.has_unobserved_orphan_work ||
                                   evidence.has_unobserved_unconnected_work;
     for (const evidence::Thread& thread : evidence.threads) {
+      if (thread.is_orphan && !context.may_await_command(thread)) continue;
       if (thread.memory_read_count > 0 && (thread.index == 0 || !thread.is_library_thread) &&
           !(thread.child_index && has_new_children))
         count = std::min(count, thread.memory_read_count);

@@ -66,8 +66,8 @@ bool is_orphan_of_process_group(const ProcessTree& tree, const ProcessInfo& rank
 
 // Whether `parent` may have adopted `child` from `rank_info`, although it has neither its variables nor its
 // process group. Such a command still has the cgroup, and rarely changes both its output and its directory.
-bool may_be_detached_orphan(const ProcessTree& tree, const ProcessInfo& rank_info, const ProcessInfo& parent,
-                            const ProcessInfo& child) {
+bool may_be_detached_orphan(const ProcessSnapshot& snapshot, const ProcessInfo& rank_info,
+                            const ProcessInfo& parent, const ProcessInfo& child) {
   if (child.has_claims() || child.access == Access::kOtherUser ||
       parent.stat.session_id == child.stat.session_id)
     return false;
@@ -78,13 +78,17 @@ bool may_be_detached_orphan(const ProcessTree& tree, const ProcessInfo& rank_inf
   const auto read_cgroups = [](const ProcessInfo& info) {
     return read_file(fmt::format("/proc/{}/cgroup", info.pid)).value_or("");
   };
+  // All ranks usually have one directory, and the evidence of one suffices for the job's verdict.
+  const bool is_first_rank = std::ranges::any_of(snapshot.jobs, [&](const auto& entry) {
+    return !entry.second.rank_pids.empty() && entry.second.rank_pids.begin()->second == rank_info.pid;
+  });
   // Such as a shell in another window of tmux.
   const auto is_interactive = [](const ProcessInfo* info) {
     return read_descriptor_target({info->pid, STDIN_FILENO}).starts_with("/dev/pts/");
   };
   return (has_same_output(child, rank_info) ||
-          (read_directory(child) == read_directory(rank_info) && !is_interactive(&child) &&
-           std::ranges::none_of(tree.list_descendants(child.pid), is_interactive))) &&
+          (is_first_rank && read_directory(child) == read_directory(rank_info) && !is_interactive(&child) &&
+           std::ranges::none_of(snapshot.tree.list_descendants(child.pid), is_interactive))) &&
          read_cgroups(child) == read_cgroups(rank_info);
 }
 
@@ -249,7 +253,7 @@ std::vector<Orphan> list_orphans(const ProcessSnapshot& snapshot, const ProcessI
         add_command(*child, Relation::kOrphan);
       } else if (is_related || is_orphan_of_process_group(tree, rank_info, *ancestor, *child)) {
         add_command(*child, Relation::kUncertainOrphan);
-      } else if (may_be_detached_orphan(tree, rank_info, *ancestor, *child)) {
+      } else if (may_be_detached_orphan(snapshot, rank_info, *ancestor, *child)) {
         add_command(*child, Relation::kUnconnected);
       }
     }
