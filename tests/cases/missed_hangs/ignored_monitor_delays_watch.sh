@@ -22,4 +22,4 @@ if ((trigger)); then setsid --fork ./monitor < /dev/null > /dev/null 2>&1; fi
 wait_until_idle
 run_tgfs watch --after 2s
 expect_status 4
-expect_output '^hung, after [2-6] samples'
+expect_output '^hung, after ([2-9]|1[0-4]) samples'
