@@ -7,7 +7,7 @@ start_session
 start_job 1 python3 -c 'import multiprocessing, os; pool = multiprocessing.Pool(2); open("ready", "w"); pool.map(os._exit, [1])'
 wait_until test -e ready
 wait_until_idle
-(((trigger)) || cd /; setsid --fork sleep 3000 < /dev/null > /dev/null 2>&1)
+( ((trigger)) || cd /; setsid --fork sleep 3000 < /dev/null > /dev/null 2>&1)
 wait_until_idle
 run_tgfs diagnose job
 expect_output '^hung'
