@@ -113,7 +113,7 @@ void replace_bbr(int socket) {
   getsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, current.data(), &size);
   if (!std::string_view(current.data(), current.size()).starts_with("bbr")) return;
   // Over a longer distance, BBR recovers its rate much sooner after a loss.
-  constexpr Duration kMaxLocalRoundTripTime = std::chrono::milliseconds(20);
+  constexpr Duration kMaxLocalRoundTripTime = std::chrono::milliseconds(1);
   if (get_min_round_trip_time(socket) >= kMaxLocalRoundTripTime) return;
   // Every user may select Reno.
   for (const std::string_view name : {"cubic", "reno"}) {
