@@ -28,7 +28,7 @@ def pytest_runtestloop(session):
 
 
 def pytest_report_teststatus(report):
-    if report.when != "call":
+    if report.when != "call" or hasattr(report, "wasxfail"):
         return None
     return (
         report.outcome,

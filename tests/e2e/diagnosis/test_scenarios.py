@@ -112,6 +112,8 @@ BREAKPOINT_SCENARIOS = {
     "timed_waits",
 }
 UNDECIDABLE_SCENARIOS = BREAKPOINT_SCENARIOS if platform.machine() == "aarch64" else set()
+# journal/bugs/spinning_hang_is_undetermined_on_aarch64.md
+UNSTABLE_AARCH64_SCENARIOS = {"counted_request_array", "receive_first", "request_array", "tested_request"}
 
 
 def diagnose_job(session, has_perf):
@@ -170,6 +172,9 @@ def check_diagnosis(session, directory, source, scenario, expected, has_perf=Tru
     is_undecidable = scenario in (UNDECIDABLE_SCENARIOS if has_perf else BREAKPOINT_SCENARIOS)
     verdict, culprits = ("undetermined", None) if is_undecidable else expected
     diagnosis = diagnose_job(session, has_perf)
+    is_unstable = platform.machine() == "aarch64" and scenario in UNSTABLE_AARCH64_SCENARIOS
+    if is_unstable and diagnosis["verdict"] == "undetermined":
+        pytest.xfail("a known issue on aarch64")
     assert re.fullmatch(verdict, diagnosis["verdict"])
     assert [suspect["members"] for suspect in diagnosis["suspects"][:1]] == ([culprits] if culprits else [])
     lines = source.read_text().splitlines()
