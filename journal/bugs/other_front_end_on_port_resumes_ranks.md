@@ -6,10 +6,6 @@
 
 **Cause.** A rejected key ends a daemon also after its first join.
 
-**Fix.** A daemon that was admitted once keeps trying until its orphan timeout. That alone (e07e751) had been undone: the orphan
-kept its hold, so `down` of a new session with the same address and node name left the rank stopped
-(`orphan_with_other_key_blocks_down`). Such a node server has the orphan's stop record, and now kills the orphan and adopts its stops.
+**Fix.** None. Waiting for the orphan timeout instead (e07e751) was undone: the orphan kept its hold, so `down` of the new session left the rank stopped (`orphan_with_other_key_blocks_down`). So was b2e6aa2, in which a new node server replaced such an orphan: it did so only if both were started by hand (`launched_orphan_blocks_down`).
 
-A front end of another release still ends the daemon, which [`down` after an upgrade](down_after_upgrade_of_front_end_only_session.md) needs.
-
-**Test.** `tests/cases/recovery/other_front_end_on_port_resumes_ranks.sh`.
+**Test.** `tests/cases/recovery/other_front_end_on_port_resumes_ranks.sh`, an expected failure.

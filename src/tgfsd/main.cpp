@@ -33,11 +33,6 @@ void open_standard_streams() {
   }
 }
 
-std::string read_network_namespace() {
-  std::error_code error;
-  return std::filesystem::read_symlink("/proc/self/ns/net", error);
-}
-
 // Ends the predecessors on this host. One that was paused would otherwise apply the writes in its socket
 // buffers after later ones.
 Status acquire_node_names(const DaemonSettings& settings, uint64_t replaced_incarnation) {
@@ -50,8 +45,10 @@ Status acquire_node_names(const DaemonSettings& settings, uint64_t replaced_inca
   }
   end_lock_holders(format_incarnation_lock_id(replaced_incarnation), {SIGTERM, SIGKILL});
   // The front end does not know a predecessor that was removed, or that is missing from a lost roster.
-  const std::string network =
-      SocketAddress::parse(config.join_address)->is_loopback() ? read_network_namespace() : "";
+  std::error_code error;
+  const std::string network = SocketAddress::parse(config.join_address)->is_loopback()
+                                  ? std::filesystem::read_symlink("/proc/self/ns/net", error).string()
+                                  : "";
   return acquire_node_name(fmt::format("{} {} {} {}", fmt::join(settings.tls_context->get_key(), ","),
                                        network, config.join_address, config.identity.name),
                            {SIGTERM, SIGKILL});
@@ -71,9 +68,6 @@ process::StopRecord open_stop_record(const DaemonConfig& config, uint64_t incarn
   process::StopRecord record(
       session_tag != nullptr ? session_tag : format_server_id(config.join_address, config.identity.name),
       incarnation);
-  // An orphan with another key would share the record. SIGKILL leaves its stops to this server.
-  if (session_tag == nullptr)
-    std::ignore = acquire_node_name(read_network_namespace() + record.get_path(), {SIGKILL});
   // The predecessor may have been started in the other way, or have joined another address of the front end.
   const auto previous = process::StopRecord::find_record(replaced_incarnation);
   // Every cleanup finds the file of a launched predecessor.

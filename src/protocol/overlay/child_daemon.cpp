@@ -132,9 +132,7 @@ void ChildDaemon::handle_link_closed(LinkId link, const Error& error) {
   if (link == join_link_) {
     join_link_ = kNoLink;
     join_failure_ = error.message;
-    // Another session may have the port of a crashed front end for a while.
-    const bool has_wrong_key = error.code == EKEYREJECTED && !has_been_admitted_;
-    if (!is_joining_through_relay_ && (has_wrong_key || error.code == EPROTONOSUPPORT))
+    if (!is_joining_through_relay_ && (error.code == EKEYREJECTED || error.code == EPROTONOSUPPORT))
       exit_with_error(error);
   } else {
     if (link == front_end_link_)
