@@ -6,6 +6,6 @@
 
 **Cause.** [Links below 20 ms replaced BBR](packet_loss_gives_up_healthy_node.md), and CUBIC's rate falls with the round trip.
 
-**Fix.** Only links below 1 ms replace it.
+**Fix.** No link replaces it. With a limit of 1 ms (2cd8411), a read of 8 MiB still timed out at 5% loss.
 
 **Test.** `tests/cases/deadlines/large_read_on_lossy_link_times_out.sh` checks the algorithm, because load would decide the rate.

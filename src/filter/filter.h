@@ -41,10 +41,13 @@ struct ContentSlot {
   Bytes bytes;
   uint32_t size = 0;
   uint32_t member_count = 0;
-  uint32_t first_index = 0;  // The lowest table index of the members.
-  NodeId holder = kNoNode;   // A node that retains the content.
-  ContentState state = ContentState::kMissing;
-  bool is_inline = false;  // It came with a state, and no node retains it.
+  NodeId holder = kNoNode;  // A node that retains the content.
+  // With a larger slot, 512,000 distinct stacks exceed the default memory budget.
+  uint32_t first_index : 29 = 0;  // The lowest table index of the members.
+  ContentState state : 2 = ContentState::kMissing;
+  bool is_inline : 1 = false;  // It came with a state, and no node retains it.
+
+  ContentState get_state() const { return state; }
 };
 
 // What a transform knows about a content that it gets in parts. The defaults describe a whole content.

@@ -1,11 +1,14 @@
 #include "tgfsd/session_record.h"
 
+#include <openssl/sha.h>
+
+#include <filesystem>
+#include <future>
 #include <map>
 
 #include "base/common/event_log.h"
 #include "base/common/file_descriptor.h"
 #include "runtime/session/private_file.h"
-#include "runtime/session/session_record_files.h"
 #include "runtime/session/trusted_path.h"
 
 namespace tgfs {
@@ -17,6 +20,7 @@ constexpr Duration kMinWriteInterval = std::chrono::milliseconds(10);
 constexpr Duration kWriteIntervalPerDaemon = std::chrono::microseconds(10);
 // A renewal repeats a write that has failed, and replaces a record that was deleted.
 constexpr Duration kRenewalInterval = std::chrono::seconds(30);
+constexpr Duration kRemovalTimeout = std::chrono::seconds(1);
 
 // The summary, and the folded names of the nodes of each generation.
 using FileContent = std::pair<PlanSummary, std::vector<std::pair<uint64_t, std::string>>>;
@@ -73,8 +77,17 @@ void write_record(const std::vector<std::string>& paths, const RosterRecord& rec
 
 SessionRecord::SessionRecord(EventLoop& loop, const std::string& key_file, const SessionKey& key,
                              const std::string& address)
-    : paths_(list_session_record_paths(key_file, key, address)),
-      write_timer_(loop.create_timer([this] { write_file(); })) {}
+    : write_timer_(loop.create_timer([this] { write_file(); })) {
+  if (std::filesystem::path path = key_file; !path.empty())
+    paths_.push_back(path.replace_filename(fmt::format(".{}.session-{}", path.filename().string(), address)));
+  // Other users can list these directories, so the name must not reveal the key.
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(key.data(), key.size(), digest.data());
+  for (const char* directory : {"/var/tmp", "/tmp"}) {
+    paths_.push_back(fmt::format("{}/.tgfs-{:02x}.session-{}", directory,
+                                 fmt::join(std::span(digest).first(8), ""), address));
+  }
+}
 
 Result<RosterRecord> SessionRecord::load_record() const {
   RosterRecord newest;
@@ -108,7 +121,12 @@ void SessionRecord::write_file() {
 
 void SessionRecord::remove_file() {
   write_timer_.reset();
-  remove_session_record(writer_, paths_);
+  const auto removal = std::make_shared<std::packaged_task<void()>>([paths = paths_] {
+    for (const std::string& path : paths) unlink(path.c_str());
+  });
+  const std::future<void> completion = removal->get_future();
+  writer_.submit_job([removal] { (*removal)(); });
+  completion.wait_for(kRemovalTimeout);
 }
 
 }  // namespace tgfs

@@ -66,7 +66,7 @@ std::vector<uint32_t> ClassCollector::add_classes(std::span<const ClassEntry> en
       slots_.back().first_index = summary.first_index;
     }
     slots_[index].member_count += summary.member_count;
-    slots_[index].first_index = std::min(slots_[index].first_index, summary.first_index);
+    slots_[index].first_index = std::min<uint32_t>(slots_[index].first_index, summary.first_index);
     translation[label] = index + 1;
   }
   return translation;
@@ -93,7 +93,7 @@ void ClassCollector::reassign_holders(const RangeSet& excluded_nodes) {
 
 RangeSet ClassCollector::find_members(ContentState state) {
   RangeSet indexes;
-  if (std::ranges::find(slots_, state, &ContentSlot::state) == slots_.end()) return indexes;
+  if (std::ranges::find(slots_, state, &ContentSlot::get_state) == slots_.end()) return indexes;
   partition_.for_each_run([&](const Partition::Run& run) {
     if (slots_[run.label - 1].state == state) indexes.insert_range(run.begin, run.begin + run.count);
   });
@@ -131,7 +131,7 @@ Result<ContentParts> ClassCollector::render_within(Format format, MemoryReservat
 void ClassCollector::take_classes(Output& output, const std::function<void(ContentClass)>& visit,
                                   bool with_members) {
   std::vector<std::pair<uint64_t, uint32_t>> order;  // Sort keys with slot indexes.
-  order.reserve(std::ranges::count(slots_, ContentState::kAvailable, &ContentSlot::state));
+  order.reserve(std::ranges::count(slots_, ContentState::kAvailable, &ContentSlot::get_state));
   for (uint32_t index = 0; index < slots_.size(); ++index) {
     if (slots_[index].state != ContentState::kAvailable) continue;
     order.emplace_back(uint64_t{UINT32_MAX - slots_[index].member_count} << 32 | slots_[index].first_index,

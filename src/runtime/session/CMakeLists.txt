@@ -1,1 +1,1 @@
-tgfs_add_module(session tgfs_common static::ssl)
+tgfs_add_module(session tgfs_common)

@@ -17,7 +17,6 @@ void Link::attach_stream(TlsStream stream) {
   if (!is_open_) return;
   stream_ = std::move(stream);
   round_trip_time_ = get_tcp_status(stream_->get_descriptor()).round_trip_time;
-  replace_bbr(stream_->get_descriptor());
   watch_ = loop_.watch_descriptor(stream_->get_descriptor(), [this](bool is_readable, bool is_writable) {
     handle_readiness(is_readable, is_writable);
   });

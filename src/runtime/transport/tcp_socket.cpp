@@ -22,15 +22,6 @@ void set_option(const FileDescriptor& socket, int level, int name, int value) {
   setsockopt(socket.get(), level, name, &value, sizeof value);
 }
 
-// Unlike `tcpi_rtt`, it excludes the time that a busy peer takes for its handshake.
-Duration get_min_round_trip_time(int socket) {
-  constexpr size_t kOffset = 148;  // Of `tcpi_min_rtt`, which glibc's `tcp_info` lacks.
-  std::array<uint32_t, kOffset / sizeof(uint32_t) + 1> fields{};
-  socklen_t size = sizeof fields;
-  getsockopt(socket, IPPROTO_TCP, TCP_INFO, fields.data(), &size);
-  return std::chrono::microseconds(fields.back());
-}
-
 // Accepted sockets inherit the options of the listening socket.
 Result<FileDescriptor> create_socket(const SocketAddress& address) {
   FileDescriptor result(
@@ -105,20 +96,6 @@ TcpStatus get_tcp_status(int socket) {
           .receive_idle_time = std::chrono::milliseconds(info.tcpi_last_data_recv),
           .acknowledgment_idle_time = std::chrono::milliseconds(info.tcpi_last_ack_recv),
           .consecutive_timeout_count = info.tcpi_retransmits};
-}
-
-void replace_bbr(int socket) {
-  std::array<char, 16> current{};
-  socklen_t size = current.size();
-  getsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, current.data(), &size);
-  if (!std::string_view(current.data(), current.size()).starts_with("bbr")) return;
-  // Over a longer distance, BBR recovers its rate much sooner after a loss.
-  constexpr Duration kMaxLocalRoundTripTime = std::chrono::milliseconds(1);
-  if (get_min_round_trip_time(socket) >= kMaxLocalRoundTripTime) return;
-  // Every user may select Reno.
-  for (const std::string_view name : {"cubic", "reno"}) {
-    if (setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0) return;
-  }
 }
 
 size_t get_send_queue_size(int socket) {

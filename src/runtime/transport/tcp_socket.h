@@ -34,9 +34,6 @@ struct TcpStatus {
 };
 
 TcpStatus get_tcp_status(int socket);
-// Selects CUBIC or Reno if `socket` uses BBR on a local network. Linux applies TCP_THIN_LINEAR_TIMEOUTS only
-// after the initial slow start, which BBR never leaves on a link with little data.
-void replace_bbr(int socket);
 // Counts the bytes that the peer has not acknowledged, including unsent ones.
 size_t get_send_queue_size(int socket);
 // Makes the close of `socket` send a reset.

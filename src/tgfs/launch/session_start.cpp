@@ -254,10 +254,7 @@ Status end_previous_session(const SessionDirectory& session, const LaunchPlan& p
     return end_session_processes(get_launch_tag(session))
         .and_then([&] { return hand_over_stop_record(session); })
         .and_then([&] { return remove_stale_mount(session); })
-        .map([&] {
-          if (plan.kind == SessionKind::kSimulated) remove_simulation_record(session);
-          session.clear_state();
-        });
+        .map([&] { session.clear_state(); });
   }
   const Result<StopOutcome> outcome = stop_session(session, !record || record->should_resume);
   if (!outcome) return forward_error(outcome);

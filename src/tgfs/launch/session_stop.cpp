@@ -8,7 +8,6 @@
 #include "protocol/overlay/roster.h"
 #include "provider/process/stop_record.h"
 #include "runtime/session/dead_mount.h"
-#include "runtime/session/session_record_files.h"
 #include "tgfs/command/command.h"
 #include "tgfs/launch/daemon_start.h"
 #include "tgfs/launch/exit_delivery.h"
@@ -317,10 +316,7 @@ class SessionShutdown {
   }
 
   StopOutcome finish_shutdown() {
-    if (plan_.kind == SessionKind::kSimulated) {
-      unconfirmed_nodes_.clear();
-      remove_simulation_record(session_);
-    }
+    if (plan_.kind == SessionKind::kSimulated) unconfirmed_nodes_.clear();
     if (is_continuation_)
       std::erase_if(unconfirmed_nodes_,
                     [this](const std::string& name) { return cleaned_hosts_.contains(name); });
@@ -398,14 +394,6 @@ Status hand_over_stop_record(const SessionDirectory& session) {
   }
   if (previous.get_path() == next.get_path()) return {};
   return next.adopt_record(previous);
-}
-
-void remove_simulation_record(const SessionDirectory& session) {
-  const Result<SessionKey> key = load_key(session.find_key_file());
-  const std::string key_file = session.load_state(SavedState::kKeyFile).value_or("");
-  const std::string address = session.load_state(SavedState::kAddress).value_or("");
-  if (key && !key_file.empty() && !address.empty())
-    remove_session_record(get_background_threads(), list_session_record_paths(key_file, *key, address));
 }
 
 std::string explain_pending_nodes(const std::string& pending_nodes) {

@@ -31,7 +31,4 @@ std::string explain_pending_nodes(const std::string& pending_nodes);
 // Removes the mount that a dead front end of `session` left.
 Status remove_stale_mount(const SessionDirectory& session);
 
-// A front end removes its session record, but none replaces that of a simulation after a crash.
-void remove_simulation_record(const SessionDirectory& session);
-
 }  // namespace tgfs
