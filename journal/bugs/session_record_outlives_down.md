@@ -6,6 +6,6 @@
 
 **Cause.** Only a front end removes the session record, and `down` starts none for a simulation.
 
-**Fix.** None was attempted. `tgfs remove unknown_nodes` clears it. Removing the record at `down` (fe2cd5c) [was undone](down_of_simulation_removes_other_record.md).
+**Fix.** None. `tgfs remove unknown_nodes` clears it. Removing the record at `down` (fe2cd5c) [was undone](down_of_simulation_removes_other_record.md).
 
 **Test.** `tests/cases/recovery/session_record_outlives_down.sh`, an expected failure.
