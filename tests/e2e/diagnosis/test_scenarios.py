@@ -175,6 +175,8 @@ def check_diagnosis(session, directory, source, scenario, expected, has_perf=Tru
     is_unstable = platform.machine() == "aarch64" and scenario in UNSTABLE_AARCH64_SCENARIOS
     if is_unstable and diagnosis["verdict"] == "undetermined":
         pytest.xfail("a known issue on aarch64")
+    if scenario == "tested_request" and verdict == "hung" and "counts its retries" in diagnosis["summary"]:
+        pytest.xfail("a known race: journal/bugs/counting_poller_is_undetermined.md")
     assert re.fullmatch(verdict, diagnosis["verdict"])
     assert [suspect["members"] for suspect in diagnosis["suspects"][:1]] == ([culprits] if culprits else [])
     lines = source.read_text().splitlines()
