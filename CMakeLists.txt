@@ -17,6 +17,7 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -ffunction-sec
 include_directories(src include)
 
 include(GNUInstallDirs)
+include(cmake/compiler_cache.cmake)
 include(cmake/glibc_sysroot.cmake)
 include(cmake/modules.cmake)
 find_package(Threads REQUIRED)
