@@ -157,6 +157,7 @@ Diagnosis diagnose_job(const Observation& observation, const SetFormatter& forma
 
 std::string_view get_verdict_name(Verdict verdict) {
   return verdict == Verdict::kHung          ? "hung"
+         : verdict == Verdict::kStalled     ? "stalled"
          : verdict == Verdict::kProgressing ? "progressing"
                                             : "undetermined";
 }

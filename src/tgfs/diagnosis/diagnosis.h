@@ -35,7 +35,18 @@ struct Observation {
   RangeSet newly_exited_ranks;  // Those of `exited_ranks` that had not exited at the first sample.
 };
 
-enum class Verdict : uint8_t { kUndetermined, kHung, kProgressing };
+enum class Verdict : uint8_t {
+  kUndetermined,  // The observation is too short, or lacks ranks.
+  kHung,          // A closed wait-for graph proves that the job cannot go on.
+  kProgressing,
+  kStalled  // The program's work stayed at the same positions during the observation. It may still go on.
+};
+
+// A fact about some ranks that qualifies the verdict kStalled.
+struct Remark {
+  RangeSet ranks;
+  std::string text;  // A phrase without the ranks, such as `thread 2 runs in log_status at main.c:7`.
+};
 
 struct Suspect {
   RangeSet ranks;
@@ -57,6 +68,10 @@ struct Diagnosis {
   std::string summary;            // For kUndetermined, it also says what would decide the verdict.
   std::vector<Suspect> suspects;  // The most likely first.
   std::vector<RankWait> waits;    // The cycle that holds the first suspect, or the chain that ends in it.
+  // With kStalled: what ran without proving progress, such as a heartbeat or a monitor.
+  std::vector<Remark> other_activity;
+  // With kStalled: what may end a wait or loop and was not observed, such as a timer or another host.
+  std::vector<Remark> unobserved;
   // Set if further samples can decide the verdict: how long that takes at least.
   std::optional<Duration> decision_delay;
   bool may_await_other_job = false;  // With kHung: any other process may be able to end a wait of its ranks.
