@@ -78,6 +78,7 @@ class SessionMount final : public FuseMount {
     fuse::add_lookup_operations(operations);
     fuse::add_directory_operations(operations);
     fuse::add_file_operations(operations);
+    fuse::add_write_operations(operations);
     fuse::add_lock_operations(operations);
     fuse_args arguments{};
     fuse_opt_add_arg(&arguments, "tgfsd");

@@ -7,6 +7,7 @@
 
 #include "vfs/fuse/caller_files.h"
 #include "vfs/fuse/request.h"
+#include "vfs/fuse/write_operations.h"
 
 namespace tgfs::fuse {
 namespace {
@@ -68,71 +69,6 @@ void forget_inode(fuse_req_t request, fuse_ino_t id, uint64_t lookup_count) {
   fuse_reply_none(request);
 }
 
-void record_found_group(fuse_req_t request, const Inode& inode) {
-  constexpr size_t kMaxRecordCount = 1024;
-  MountState& state = get_state(request);
-  if (!is_generated_file(inode.status) || state.file_system.predict_attributes(inode.path)) return;
-  if (state.found_groups.size() == kMaxRecordCount) state.found_groups.pop_front();
-  state.found_groups.emplace_back(fuse_req_ctx(request)->pid, get_serial_number(inode.path));
-}
-
-// Sets the size of the kernel's inode, which SEEK_END uses.
-void reply_seek_attributes(fuse_req_t request, const Inode& inode, uint64_t size) {
-  struct stat attributes = make_stat(inode);
-  attributes.st_size = static_cast<off_t>(size);
-  fuse_reply_attr(request, &attributes, 0);
-}
-
-// A sparse copy seeks over its last hole, and extends the file only if fstat gives less than its position.
-void reply_unequal_sizes(fuse_req_t request, uint64_t key, const GroupSize& size) {
-  MountState& state = get_state(request);
-  inspect_positions(request, state.files.at(key).inode->path,
-                    [&state, request, key, size](const std::vector<uint64_t>& positions) {
-                      if (!state.files.contains(key)) return reply_status(request, make_error(ESTALE, ""));
-                      FileHandle& handle = state.files.at(key);
-                      // A write at the reported size is refused, which one at offset 0 must not be.
-                      const uint64_t min_size = std::max<uint64_t>(size.min_size, 1);
-                      const auto hole_end = std::ranges::find_if(positions, [&](uint64_t position) {
-                        return position > min_size && position <= size.size &&
-                               !handle.write_position.is_continuation(position);
-                      });
-                      if (hole_end == positions.end())
-                        return reply_attributes(request, *handle.inode, size.size);
-                      handle.write_position.record_hole(min_size, *hole_end);
-                      reply_attributes(request, *handle.inode, min_size);
-                    });
-}
-
-// A writer derives offsets from the size, so it gets that of the largest member: no write there overwrites
-// data. No signal interrupts the request, because no program repeats an fstat or lseek.
-void reply_group_size(fuse_req_t request, uint64_t key, bool is_seek) {
-  MountState& state = get_state(request);
-  // tail would take the size for that of the report, and omit failed members.
-  if (const FileHandle& handle = state.files.at(key);
-      is_seek && handle.has_unread_report && (handle.flags & O_ACCMODE) == O_RDWR)
-    return reply_status(request, make_error(ESPIPE, ""));
-  const auto reply = make_callback<Result<GroupSize>>(
-      request, OnInterrupt::kContinue, [&state, request, key, is_seek](const Result<GroupSize>& result) {
-        // A stat through /proc/PID/fd can outlast the descriptor.
-        if (!state.files.contains(key)) return reply_status(request, make_error(ESTALE, ""));
-        FileHandle& handle = state.files.at(key);
-        const bool has_real_files = result || result.error().code != ENODATA;
-        const GroupSize size =
-            result.value_or(GroupSize{.is_uniform = !has_real_files, .is_complete = !has_real_files});
-        if (is_seek && !size.is_uniform && (handle.flags & O_APPEND) == 0)
-          return reply_status(request, make_error(ESPIPE, ""));
-        handle.write_position.record_size(size.size, size.is_uniform);
-        if (is_seek && result && size.is_uniform) handle.write_position.record_seek_to_end(size.size);
-        handle.partial_size = size.is_complete ? std::nullopt : std::optional(size.size);
-        if (!size.is_uniform && (handle.flags & O_APPEND) == 0)
-          return reply_unequal_sizes(request, key, size);
-        is_seek ? reply_seek_attributes(request, *handle.inode, size.size)
-                : reply_attributes(request, *handle.inode, size.size);
-      });
-  state.files.at(key).file->read_group_size(
-      [reply](const Result<GroupSize>& size) { reply(Result<Result<GroupSize>>(tl::in_place, size)); });
-}
-
 // An open directory outlasts its removal. find and du take two failures of its fstat for a cycle.
 void stat_open_directory(fuse_req_t request, const Inode& inode, const Callback<FileStatus>& on_done) {
   MountState& state = get_state(request);
@@ -173,7 +109,7 @@ void get_attributes(fuse_req_t request, const InodePointer& inode, fuse_file_inf
       is_open_directory ? std::optional(make_stat(*inode)) : std::nullopt);
   if (is_open_directory) return stat_open_directory(request, *inode, reply);
   if (!is_open) return state.file_system.stat_path(inode->path, reply);
-  handle->second.write_position.record_size(0, /*is_uniform=*/true);
+  handle->second.write.position.record_size(0, /*is_uniform=*/true);
   // The path may lead to another file by now.
   const bool may_be_upload = !inode->status.version && inode->path.find("/upload/") != std::string::npos;
   handle->second.file->read_version(
@@ -232,6 +168,12 @@ void reply_attributes(fuse_req_t request, const Inode& inode, std::optional<uint
     fuse_lowlevel_notify_inval_inode(state.session, inode.id, -1, 0);
   struct stat attributes = make_stat(inode);
   if (size) attributes.st_size = static_cast<off_t>(*size);
+  fuse_reply_attr(request, &attributes, 0);
+}
+
+void reply_seek_attributes(fuse_req_t request, const Inode& inode, uint64_t size) {
+  struct stat attributes = make_stat(inode);
+  attributes.st_size = static_cast<off_t>(size);
   fuse_reply_attr(request, &attributes, 0);
 }
 

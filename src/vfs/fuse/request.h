@@ -3,42 +3,24 @@
 
 #include <deque>
 
-#include "vfs/fuse/caller_buffer.h"
 #include "vfs/fuse/inode_table.h"
 #include "vfs/fuse/interrupt_monitor.h"
 #include "vfs/fuse/page_cache.h"
 #include "vfs/fuse/read_replies.h"
 #include "vfs/fuse/timed_jobs.h"
 #include "vfs/fuse/walk_timer.h"
-#include "vfs/fuse/write_position.h"
+#include "vfs/fuse/write_state.h"
 #include "vfs/namespace/file_system.h"
 
 namespace tgfs::fuse {
-
-// The latest write call of a handle. See split_write.h.
-struct SplitWrite {
-  pid_t thread = 0;
-  uint64_t lock_owner = 0;    // Identifies the thread's process.
-  uint64_t position = 0;      // Of its next request.
-  uint64_t written_size = 0;  // From `position` on.
-  bool may_continue = false;  // It may have further bytes after those.
-  SystemCall call;
-  std::shared_ptr<const CallTracker> tracker;  // Set while `written_size` is not 0.
-  std::optional<uint64_t> write_end;           // In the members, if it moves the file position.
-};
 
 struct FileHandle {
   OpenFilePointer file;
   InodePointer inode;
   pid_t thread = 0;  // That opened it.
-  WritePosition write_position;
-  SplitWrite split_write;
-  // The latest result of fstat if a member of the group did not answer, until the next change.
-  std::optional<uint64_t> partial_size;
-  ByteRange written_range{0, 0};      // Of the latest consecutive requests, which may be parts of one call.
+  WriteState write;
   int flags = 0;                      // Those of the open.
   bool is_content_lost = false;       // The latest read at offset 0 has not been answered with its content.
-  bool has_unread_report = false;     // Of a failed write, which blocks further ones.
   bool has_reported_failure = false;  // Of the latest content.
 };
 
@@ -150,9 +132,13 @@ fuse_entry_param add_entry(MountState& state, const InodePointer& parent, std::s
 // Answers with the attributes that the inode has now, or with `size` instead of its own.
 void reply_attributes(fuse_req_t request, const Inode& inode, std::optional<uint64_t> size = std::nullopt);
 
+// Sets the size of the kernel's inode, which SEEK_END uses.
+void reply_seek_attributes(fuse_req_t request, const Inode& inode, uint64_t size);
+
 void add_lookup_operations(fuse_lowlevel_ops& operations);
 void add_directory_operations(fuse_lowlevel_ops& operations);
 void add_file_operations(fuse_lowlevel_ops& operations);
+void add_write_operations(fuse_lowlevel_ops& operations);
 void add_lock_operations(fuse_lowlevel_ops& operations);
 
 }  // namespace tgfs::fuse

@@ -30,7 +30,7 @@ void read_caller_memory(MountState& state, std::function<Value()> work, std::fun
 
 WriteSource make_write_source(MountState& state, uint64_t key, CallerBuffer rest) {
   const uint64_t size = rest.get_size();
-  state.files.at(key).split_write.may_continue = size > 0;
+  state.files.at(key).write.split_write.may_continue = size > 0;
   const auto read_bytes = [weak_state = state.weak_from_this(), key, size,
                            buffer = std::make_shared<CallerBuffer>(std::move(rest))](
                               const std::function<void(std::string)>& on_done) {
@@ -39,7 +39,7 @@ WriteSource make_write_source(MountState& state, uint64_t key, CallerBuffer rest
     read_caller_memory<std::string>(
         *live_state, [buffer] { return buffer->take_bytes(kMaxSourceBytes); },
         [&files = live_state->files, key, size, tracker = buffer->get_tracker(), on_done](std::string bytes) {
-          SplitWrite& split = files.at(key).split_write;
+          SplitWrite& split = files.at(key).write.split_write;
           if (!bytes.empty()) split.tracker = tracker;
           split.written_size += bytes.size();
           split.may_continue = split.written_size < size;
@@ -54,7 +54,7 @@ WriteSource make_write_source(MountState& state, uint64_t key, CallerBuffer rest
 void check_written_call(fuse_req_t request, const fuse_file_info& info, uint64_t position,
                         const Callback<void>& on_done) {
   MountState& state = get_state(request);
-  SplitWrite& split = state.files.at(info.fh).split_write;
+  SplitWrite& split = state.files.at(info.fh).write.split_write;
   if (split.lock_owner != info.lock_owner) {
     split = {};
     return on_done({});
@@ -70,10 +70,10 @@ void check_written_call(fuse_req_t request, const fuse_file_info& info, uint64_t
         const CallState call_state = shared->copy_value();
         FileHandle& handle = state.files.at(key);
         if (call_state == CallState::kCallerExited) {
-          handle.split_write = {};
+          handle.write.split_write = {};
         } else if (call_state != CallState::kPending || !may_be_next_part) {
           log_event("a write was refused: {} has {} bytes beyond the count of the process's previous write",
-                    handle.inode->path, handle.split_write.written_size);
+                    handle.inode->path, handle.write.split_write.written_size);
           return on_done(make_error(EIO, ""));
         }
         on_done({});
@@ -81,7 +81,7 @@ void check_written_call(fuse_req_t request, const fuse_file_info& info, uint64_t
 }
 
 uint64_t take_written_size(fuse_req_t request, const fuse_file_info& info, uint64_t position, uint64_t size) {
-  SplitWrite& split = get_state(request).files.at(info.fh).split_write;
+  SplitWrite& split = get_state(request).files.at(info.fh).write.split_write;
   const pid_t thread = fuse_req_ctx(request)->pid;
   // The kernel locks the inode for a whole call, so no other write comes between its requests.
   if (split.thread != thread || split.position != position) split = {.thread = thread};
@@ -99,12 +99,12 @@ void write_whole_call(fuse_req_t request, uint64_t key, const Bytes& data, uint6
   const OpenFilePointer file = state.files.at(key).file;
   on_done = [weak_state = state.weak_from_this(), key, reply = std::move(on_done)](const Status& status) {
     if (const auto live_state = weak_state.lock(); live_state && !status)
-      live_state->files.at(key).split_write = {};
+      live_state->files.at(key).write.split_write = {};
     reply(status);
   };
   const bool is_whole_call = call.is_write_of_size(data.view.size());
   // A later part can have the same bytes as the first.
-  SplitWrite& split = state.files.at(key).split_write;
+  SplitWrite& split = state.files.at(key).write.split_write;
   const bool may_be_later_part = split.may_continue && (split.call.number < 0 || split.call == call);
   split.may_continue = !is_whole_call;
   split.call = call;
