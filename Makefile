@@ -38,11 +38,11 @@ configure-tests:
 build-tests: configure-tests
 	cmake --build $(BUILD_DIRECTORY)
 
-# Runs the unit tests and the end-to-end tests.
+# Runs the unit tests and the end-to-end tests. The exclusive ones wait for the other stages of .ci/run, which share the lock.
 test: build-tests
 	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(shell nproc) --output-on-failure
-	$(PYTHON) -m pytest --numprocesses=$(shell nproc) --maxprocesses=12 -m "not exclusive" $(PYTEST_OPTIONS)
-	$(PYTHON) -m pytest -m exclusive tests/cases
+	$(PYTHON) -m pytest --numprocesses=$(shell nproc) --maxprocesses=16 -m "not exclusive" $(PYTEST_OPTIONS)
+	flock --close $(BUILD_DIRECTORY)/exclusive.lock $(PYTHON) -m pytest -m exclusive tests/cases
 
 # Runs the unit tests and some end-to-end tests under ASan with UBSan, and under TSan. See docs/testing.md.
 test-sanitized: configure-tests
@@ -103,10 +103,7 @@ test-emulated: guests
 
 # Runs a few of them on x86-64, which needs no second build.
 test-emulated-short: build-tests
-	scripts/install-packages emulation
-	scripts/create-guest amd64 $(GUEST_DIRECTORY)/amd64
-	scripts/run-in-guest x86_64 python3 -m pytest -q $(PYTEST_OPTIONS) \
-	  tests/e2e/test_real_processes.py tests/emulation/test_yama.py
+	scripts/test-emulated-short $(PYTEST_OPTIONS)
 
 clean:
 	rm -rf $(BUILD_DIRECTORY) $(AARCH64_BUILD_DIRECTORY) $(GUEST_DIRECTORY) dist
