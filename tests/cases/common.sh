@@ -17,8 +17,10 @@ export OMPI_MCA_oob_tcp_if_include=lo PMIX_MCA_ptl_tcp_if_include=lo UCX_TLS=sel
 # Usage: fail_case MESSAGE. Names the line of the case, and ends it.
 fail_case() {
   printf '\nFAIL: line %s: %s\n' "${BASH_LINENO[-2]}" "$(tr -s ' \n' ' ' <<< "$1" | cut -c1-400)" >&2
-  exit 1
+  exit "${failure_status:-1}"
 }
+# Usage: check_known_issue CHECK... Marks the check that a known issue fails. Its failure has the status `reproduced`, 77.
+check_known_issue() { local failure_status=77; "$@"; }
 
 # Usage: run_command COMMAND... Sets `output` and `exit_status`.
 run_command() {
