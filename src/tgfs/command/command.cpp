@@ -35,7 +35,8 @@ CommandLine::CommandLine()
     : application_("Treats thousands of remote processes and files as one group.", "tgfs") {
   application_.set_version_flag("--version", "tgfs " TGFS_VERSION);
   application_.require_subcommand(0, 1);
-  application_.footer("Exit status: 0 complete, 1 error, 2 usage, 3 partial, 4 hung (only `watch`).");
+  application_.footer(
+      "Exit status: 0 complete, 1 error, 2 usage, 3 partial, and for `watch` 4 hung, 5 stalled.");
   add_session_option(application_);
 }
 

@@ -8,7 +8,6 @@
 #include "base/evidence/calls.h"
 #include "base/sets/abbreviation.h"
 #include "base/sets/name_set.h"
-#include "tgfs/diagnosis/rank_groups.h"
 #include "tgfs/stacks/group_selection.h"
 
 namespace tgfs::stacks {
@@ -60,24 +59,6 @@ bool may_have_related_job(client::Session& session, const std::string& job,
   return has_related_name && (!parse_unsigned<uint32_t>(job) || may_wait_in_open_mpi(observation));
 }
 
-// Returns the number of the latest samples that every comparison of memory covers.
-uint32_t count_compared_samples(const diagnosis::Observation& observation) {
-  const diagnosis::JobContext context = diagnosis::make_job_context(observation);
-  uint32_t count = observation.sample_count;
-  for (const auto& [ranks, evidence] : observation.classes) {
-    // Each new child would start another comparison.
-    const bool has_new_children = evidence.has_unobserved_work || evidence.has_unobserved_orphan_work ||
-                                  evidence.has_unobserved_unconnected_work;
-    for (const evidence::Thread& thread : evidence.threads) {
-      if (thread.is_orphan && !context.may_await_command(thread)) continue;
-      if (thread.memory_read_count > 0 && (thread.index == 0 || !thread.is_library_thread) &&
-          !(thread.child_index && has_new_children))
-        count = std::min(count, thread.memory_read_count);
-    }
-  }
-  return count;
-}
-
 }  // namespace
 
 std::string get_job_family(const std::string& job) {
@@ -97,11 +78,12 @@ Result<JobObserver> JobObserver::open(client::Session& session, const Options& o
 }
 
 Status JobObserver::take_sample() {
-  sample_times_.push_back(Clock::now());
+  last_sample_time_ = Clock::now();
+  if (++sample_count_ == 1) first_sample_time_ = last_sample_time_;
   last_result_.long_sets.clear();  // The read can then reuse their memory.
   return tools::read_report(file_).map([&](tools::GroupReport&& result) {
     last_result_ = std::move(result);
-    if (sample_times_.size() == 1) first_exited_sets_ = list_exited_sets(last_result_);
+    if (sample_count_ == 1) first_exited_sets_ = list_exited_sets(last_result_);
   });
 }
 
@@ -113,10 +95,14 @@ bool JobObserver::has_live_rank() const {
 }
 
 bool JobObserver::is_stale() const {
-  return !has_answer() && has_live_rank() &&
+  return !has_response() && has_live_rank() &&
          std::ranges::all_of(last_result_.problems, [](const tools::Problem& problem) {
            return problem.error_name == "ESRCH" || problem.error_name == "ESTALE";
          });
+}
+
+bool JobObserver::has_late_rank() const {
+  return !last_result_.get_members("timed_out").empty() || !last_result_.get_members("unknown").empty();
 }
 
 RangeSet JobObserver::list_unseen_ranks() const { return list_unseen_members(last_result_); }
@@ -126,12 +112,19 @@ Result<client::File> open_rank_list(client::Session& session, const Options& opt
                            ":filter=grep:pattern=^job%3A:format=json/status");
 }
 
-bool JobObserver::may_have_successor(const RangeSet& exited_ranks) const {
+bool JobObserver::confirm_exits(const RangeSet& exited_ranks) {
+  RankNames names;
+  RangeSet absent_ranks = names.parse_set(last_result_.document.value("missing_members", "")) | exited_ranks;
+  for (const nlohmann::json& error : last_result_.document.at("errors")) {
+    if (error.at("error") == "ESTALE") absent_ranks |= names.parse_set(error.value("members", ""));
+  }
+  if (absent_ranks.empty() && last_result_.document.value("missing_nodes", "").empty()) return true;
   auto file = open_rank_list(*session_, options_);
   const auto report = file.and_then(tools::read_report);
-  RankNames names;
-  return !report ||
-         !(list_exited_members(*report, names) | list_unseen_members(*report)).includes(exited_ranks);
+  if (!report) return false;
+  const RangeSet present_ranks = names.parse_set(report->get_members("ok"));
+  is_outdated_ |= !(present_ranks & absent_ranks).empty() || present_ranks.size() > get_member_count();
+  return (list_exited_members(*report, names) | list_unseen_members(*report)).includes(exited_ranks);
 }
 
 RangeSet list_exited_members(const tools::GroupReport& report, RankNames& rank_names) {
@@ -144,8 +137,8 @@ diagnosis::Observation JobObserver::parse_observation(RankNames& rank_names) con
   const nlohmann::json& document = last_result_.document;
   const bool has_all_nodes = document.value("missing_nodes", "").empty();
   diagnosis::Observation observation{.is_whole_job = options_.selects_whole_job() && has_all_nodes,
-                                     .sample_count = static_cast<uint32_t>(sample_times_.size()),
-                                     .duration = sample_times_.back() - sample_times_.front()};
+                                     .sample_count = sample_count_,
+                                     .duration = last_sample_time_ - first_sample_time_};
   const std::vector<tools::SharedClass> classes = last_result_.get_shared_classes();
   std::vector<std::string_view> members;
   for (const tools::SharedClass& shared_class : classes) members.push_back(shared_class.members.view);
@@ -183,11 +176,7 @@ std::vector<diagnosis::CommunicationClass> JobObserver::read_communications(Rank
 
 JobDiagnosis JobObserver::diagnose(RankNames& rank_names) {
   diagnosis::Observation observation = parse_observation(rank_names);
-  first_compared_index_ =
-      std::max(first_compared_index_, sample_times_.size() - count_compared_samples(observation));
-  if (!options_.group && !has_successor_ && !observation.exited_ranks.empty())
-    has_successor_ = may_have_successor(observation.exited_ranks);
-  observation.is_whole_job &= !has_successor_;
+  if (!options_.group) observation.is_whole_job &= confirm_exits(observation.exited_ranks) && !is_outdated_;
   observation.read_communications = [&] { return read_communications(rank_names); };
   if (!options_.group)
     observation.has_related_job = [&] { return may_have_related_job(*session_, options_.job, observation); };

@@ -18,16 +18,15 @@ class JobObserver {
   bool has_live_rank() const;
   // Whether every member has exited or has lost its node server to a restart, and at least one the latter.
   bool is_stale() const;
-  bool has_answer() const { return !last_result_.get_members("ok").empty(); }
+  bool has_response() const { return !last_result_.get_members("ok").empty(); }
+  // Whether a member has missed the last sample, and may answer the next one.
+  bool has_late_rank() const;
+  // Whether `diagnose` has found a process for a rank that this observer does not sample.
+  bool is_outdated() const { return is_outdated_; }
+  uint64_t get_member_count() const { return last_result_.get_member_count(); }
   // Returns the ranks of which no node knew at the open, not even a cause of their absence.
   RangeSet list_unseen_ranks() const;
   void set_exited_ranks(RangeSet ranks) { exited_ranks_ = std::move(ranks); }
-  TimePoint get_last_sample_time() const { return sample_times_.back(); }
-  // Returns the part of the observation before the latest start of a comparison of a rank's memory, according
-  // to the calls of `diagnose`. A change in that part is not in the evidence.
-  Duration get_uncompared_duration() const {
-    return sample_times_[first_compared_index_] - sample_times_.front();
-  }
   // `rank_names` gets the names of the suspects.
   JobDiagnosis diagnose(RankNames& rank_names);
 
@@ -38,8 +37,9 @@ class JobObserver {
   diagnosis::Observation parse_observation(RankNames& rank_names) const;
   // Returns no class if the file cannot be read: the suspects then rest on the stacks alone.
   std::vector<diagnosis::CommunicationClass> read_communications(RankNames& rank_names) const;
-  // Whether one of `exited_ranks` may have another process by now, as when a script runs programs in turn.
-  bool may_have_successor(const RangeSet& exited_ranks) const;
+  // Looks for new processes of the absent ranks, as when a script runs programs in turn. Returns whether each
+  // of `exited_ranks` is known to have none.
+  bool confirm_exits(const RangeSet& exited_ranks);
 
   client::Session* session_;
   Options options_;
@@ -47,9 +47,10 @@ class JobObserver {
   tools::GroupReport last_result_;
   RangeSet exited_ranks_;                       // Before the open.
   std::vector<std::string> first_exited_sets_;  // The members that the first sample reported as exited.
-  bool has_successor_ = false;
-  std::vector<TimePoint> sample_times_;
-  size_t first_compared_index_ = 0;
+  bool is_outdated_ = false;
+  uint32_t sample_count_ = 0;
+  TimePoint first_sample_time_;
+  TimePoint last_sample_time_;
 };
 
 // Returns the part of a job's name that all groups of one MPI_Comm_spawn share.

@@ -76,11 +76,9 @@ Result<std::string> select_job(client::Session& session, const std::string& requ
   return tl::unexpected(Error{matches.empty() ? ENOENT : EINVAL, message});
 }
 
-Result<std::string> select_largest_job(client::Session& session,
-                                       const std::function<bool(const std::string&)>& is_excluded) {
-  auto listing = session.list_directory("jobs");
+Result<std::string> select_largest_job(client::Session& session) {
+  const auto listing = session.list_directory("jobs");
   if (!listing) return forward_error(listing);
-  std::erase_if(listing->entries, [&](const DirectoryEntry& job) { return is_excluded(job.name); });
   if (listing->entries.empty()) return make_error(ENOENT, "no job was found");
   const auto count_ranks = [&](const DirectoryEntry& job) {
     return session.list_directory("jobs/" + job.name)

@@ -13,8 +13,7 @@ Result<std::string> select_job(client::Session& session, const std::string& requ
 std::string find_listed_job(std::span<const std::string> job_names, const std::string& requested_job);
 
 // Returns the job with the most ranks, or ENOENT.
-Result<std::string> select_largest_job(client::Session& session,
-                                       const std::function<bool(const std::string&)>& is_excluded);
+Result<std::string> select_largest_job(client::Session& session);
 
 // Returns the ID of the Slurm job in which `job` runs, or an empty string if it has none or does not answer.
 std::string read_slurm_job(client::Session& session, const std::string& job);

@@ -30,6 +30,13 @@ Json describe_class(const Report& report, const StackClass& stack_class) {
   return describe_ranks(report, stack_class.ranks, stack_class.representative);
 }
 
+Json describe_remarks(const Report& report, std::span<const diagnosis::Remark> remarks) {
+  Json items = Json::array();
+  for (const diagnosis::Remark& remark : remarks)
+    items.push_back({{"members", report.rank_names.format_set(remark.ranks)}, {"text", remark.text}});
+  return items;
+}
+
 Json describe_diagnosis(const Report& report) {
   const JobDiagnosis& diagnosis = *report.diagnosis;
   Json suspects = Json::array();
@@ -49,7 +56,9 @@ Json describe_diagnosis(const Report& report) {
           {"sample_count", diagnosis.sample_count},
           {"observed_ms", std::chrono::duration_cast<std::chrono::milliseconds>(diagnosis.duration).count()},
           {"suspects", std::move(suspects)},
-          {"waits", std::move(waits)}};
+          {"waits", std::move(waits)},
+          {"other_activity", describe_remarks(report, diagnosis.other_activity)},
+          {"unobserved", describe_remarks(report, diagnosis.unobserved)}};
 }
 
 Json describe_samples(const Report& report) {
@@ -100,7 +109,8 @@ std::string fold_frames(const std::vector<std::string>& frames) {
 }
 
 std::string render_json(const Report& report) {
-  Json document = {{"version", kReportVersion}, {"job", report.job}};
+  const bool is_stalled = report.diagnosis && report.diagnosis->verdict == diagnosis::Verdict::kStalled;
+  Json document = {{"version", is_stalled ? kStallReportVersion : kReportVersion}, {"job", report.job}};
   if (!report.session_id.empty()) document["session_id"] = report.session_id;
   if (report.diagnosis) document["diagnosis"] = describe_diagnosis(report);
   document.update(Json(report.accounting.document));

@@ -18,6 +18,7 @@ constexpr std::string_view kOmissionMarker = " [...] ";
 // Parameters of the terminal's Select Graphic Rendition sequence.
 constexpr std::string_view kBold = "1";
 constexpr std::string_view kBoldRed = "1;31";
+constexpr std::string_view kBoldYellow = "1;33";
 constexpr std::string_view kCyan = "36";
 
 std::string apply_color(std::string_view text, std::string_view color, const TextStyle& style) {
@@ -100,8 +101,10 @@ class TextRenderer {
   }
 
   void append_diagnosis(const JobDiagnosis& diagnosis) {
-    const bool is_hung = diagnosis.verdict == diagnosis::Verdict::kHung;
-    append_line(apply_color(format_verdict(diagnosis), is_hung ? kBoldRed : kBold, style_));
+    const std::string_view color = diagnosis.verdict == diagnosis::Verdict::kHung      ? kBoldRed
+                                   : diagnosis.verdict == diagnosis::Verdict::kStalled ? kBoldYellow
+                                                                                       : kBold;
+    append_line(apply_color(format_verdict(diagnosis), color, style_));
     append_line(escape_control_characters(diagnosis.summary));
     for (const diagnosis::RankWait& wait : diagnosis.waits) {
       append_line(fmt::format("  {} -> {}  {}", format_ranks(wait.ranks), format_ranks(wait.awaited_ranks),
@@ -115,7 +118,17 @@ class TextRenderer {
       for (const std::string& frame : suspect.frames)
         append_line("    " + format_frame(escape_control_characters(frame)));
     }
+    append_remarks("Other activity", diagnosis.other_activity);
+    append_remarks("Not observed", diagnosis.unobserved);
     append_line("");
+  }
+
+  void append_remarks(std::string_view heading, std::span<const diagnosis::Remark> remarks) {
+    if (!remarks.empty()) append_line(fmt::format("\n{}:", heading));
+    for (const diagnosis::Remark& remark : remarks) {
+      append_line(fmt::format("  {}{}", remark.ranks.empty() ? "" : format_ranks(remark.ranks) + "  ",
+                              escape_control_characters(remark.text)));
+    }
   }
 
   void append_tree(std::span<const TreeNode> nodes) {

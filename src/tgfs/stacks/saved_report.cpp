@@ -27,14 +27,32 @@ std::optional<Representative> parse_representative(const Json& process) {
   return result;
 }
 
+diagnosis::Verdict parse_verdict(const std::string& name) {
+  using enum diagnosis::Verdict;
+  for (const diagnosis::Verdict verdict : {kUndetermined, kHung, kProgressing, kStalled}) {
+    if (name == get_verdict_name(verdict)) return verdict;
+  }
+  throw std::runtime_error(fmt::format("the verdict '{}' is unknown", name));
+}
+
+std::vector<diagnosis::Remark> parse_remarks(Report& report, const Json& items) {
+  std::vector<diagnosis::Remark> remarks;
+  for (const Json& item : items) {
+    diagnosis::Remark& remark = remarks.emplace_back();
+    remark.ranks = parse_ranks(report, item.at("members"));
+    item.at("text").get_to(remark.text);
+  }
+  return remarks;
+}
+
 JobDiagnosis parse_diagnosis(Report& report, const Json& document) {
   JobDiagnosis result;
   document.at("summary").get_to(result.summary);
   document.at("sample_count").get_to(result.sample_count);
   result.duration = std::chrono::milliseconds(document.at("observed_ms").get<uint32_t>());
-  for (const auto verdict : {diagnosis::Verdict::kHung, diagnosis::Verdict::kProgressing}) {
-    if (document.at("verdict") == get_verdict_name(verdict)) result.verdict = verdict;
-  }
+  result.verdict = parse_verdict(document.at("verdict"));
+  result.other_activity = parse_remarks(report, document.value("other_activity", Json::array()));
+  result.unobserved = parse_remarks(report, document.value("unobserved", Json::array()));
   for (const Json& item : document.at("suspects")) {
     const RangeSet ranks = parse_ranks(report, item.at("members"));
     if (ranks.empty()) throw std::runtime_error("a suspect has no members");
@@ -90,9 +108,9 @@ Result<Report> load_report(const std::string& path) try {
   const auto text = read_file(path);
   if (!text) return forward_error(text);
   Json document = Json::parse(*text);
-  if (const uint64_t version = document.value("version", 1); version > kReportVersion) {
+  if (const uint64_t version = document.value("version", 1); version > kStallReportVersion) {
     return make_error(ENOTSUP, "{}: the report has version {}, and this tgfs reads versions up to {}", path,
-                      version, kReportVersion);
+                      version, kStallReportVersion);
   }
   return parse_saved_report(std::move(document));
 } catch (const std::exception& error) {

@@ -229,7 +229,7 @@ void tgfs::add_diagnose_command(CommandLine& command_line) {
   options->interval = std::chrono::milliseconds(300);
   options->max_extension = std::chrono::seconds(30);
   CLI::App& command = stacks::add_job_command(
-      command_line, "diagnose", "Tells whether a job is hung, and which ranks cause it.", options);
+      command_line, "diagnose", "Tells whether a job is hung or stalled, and which ranks cause it.", options);
   command.remove_option(command.get_option("--stop"));
   command.get_option("--samples")
       ->check(CLI::Range(2U, stacks::kMaxSampleCount).description(""))

@@ -3,7 +3,6 @@
 # The command exits with status 4, and does not report the job's end. trigger=0 omits the first step.
 # user: root
 # packages: openmpi-bin procps slurm-client slurmctld slurmd
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 start_slurm

@@ -63,13 +63,14 @@ def test_saved_report_renders_as_the_job_did(simulation, tmp_path, output_format
     assert (loaded.stdout, loaded.stderr, loaded.returncode) == (live.stdout, live.stderr, 3)
 
 
-@pytest.mark.parametrize("release", ["0.1.0", "0.2.0"])
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.0", "0.4.0"])
 def test_report_of_a_release_opens_whole(session, release):
     path = Path(__file__).parent / f"report_{release}.json"
     saved = json.loads(path.read_text())
     loaded = session.run_json("stacks", "--load", path, "--format", "json")
     if "diagnosis" in saved:
-        assert loaded["diagnosis"].pop("waits") == []
+        for key in {"waits", "other_activity", "unobserved"} - saved["diagnosis"].keys():
+            assert loaded["diagnosis"].pop(key) == []
     assert {key: loaded[key] for key in saved} == saved
 
 

@@ -1,0 +1,1 @@
+tgfs_add_unit_test(stacks tgfs_stacks tgfs_client)
