@@ -36,6 +36,7 @@ Result<ProcessStat> parse_process_stat(std::string_view text) {
                      .child_page_fault_count = get_number(11),
                      .cpu_ticks = get_number(14) + get_number(15),
                      .user_ticks = get_number(14),
+                     .child_cpu_ticks = get_number(16) + get_number(17),
                      .thread_count = get_number(20),
                      .start_ticks = get_number(22),
                      .virtual_bytes = get_number(23),
