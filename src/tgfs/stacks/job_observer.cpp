@@ -9,6 +9,7 @@
 #include "base/sets/abbreviation.h"
 #include "base/sets/name_set.h"
 #include "tgfs/stacks/group_selection.h"
+#include "tgfs/stacks/recording.h"
 
 namespace tgfs::stacks {
 
@@ -180,6 +181,10 @@ JobDiagnosis JobObserver::diagnose(RankNames& rank_names) {
   observation.read_communications = [&] { return read_communications(rank_names); };
   if (!options_.group)
     observation.has_related_job = [&] { return may_have_related_job(*session_, options_.job, observation); };
+  if (!options_.evidence_path.empty()) {
+    observation.read_communications = [classes = read_communications(rank_names)] { return classes; };
+    recording_ = format_recording(observation);
+  }
   const auto format_set = [&](const RangeSet& ranks) {
     return abbreviate_counted_ranks(rank_names.format_set(select_abbreviated_ranges(ranks)), ranks.size());
   };

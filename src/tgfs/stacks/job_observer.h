@@ -29,6 +29,8 @@ class JobObserver {
   void set_exited_ranks(RangeSet ranks) { exited_ranks_ = std::move(ranks); }
   // `rank_names` gets the names of the suspects.
   JobDiagnosis diagnose(RankNames& rank_names);
+  // Returns the input of the last diagnosis, if the options have an `evidence_path`.
+  const std::string& get_recording() const { return recording_; }
 
  private:
   JobObserver(client::Session& session, Options options, client::File file)
@@ -47,6 +49,7 @@ class JobObserver {
   tools::GroupReport last_result_;
   RangeSet exited_ranks_;                       // Before the open.
   std::vector<std::string> first_exited_sets_;  // The members that the first sample reported as exited.
+  std::string recording_;
   bool is_outdated_ = false;
   uint32_t sample_count_ = 0;
   TimePoint first_sample_time_;

@@ -42,6 +42,7 @@ struct Options {
   bool shows_threads = false;
   bool shows_children = false;
   bool stops_job = false;
+  std::string evidence_path;                  // Gets the input of the diagnosis.
   std::string load_path;                      // A saved report to show instead of a job.
   std::string compare_path;                   // An earlier report.
   std::vector<std::string> launch_arguments;  // For `tgfs up`.

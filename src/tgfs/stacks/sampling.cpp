@@ -4,6 +4,7 @@
 
 #include "base/common/lines.h"
 #include "base/common/parsing.h"
+#include "runtime/session/private_file.h"
 #include "tgfs/command/progress_line.h"
 #include "tgfs/file_tools/omitted_members.h"
 #include "tgfs/file_tools/selection.h"
@@ -117,6 +118,10 @@ Result<Report> sample_job(client::Session& session, const Options& options, clie
   report.diagnosis =
       diagnosis ? *diagnosis
                 : JobDiagnosis{{.summary = "The evidence could not be read: " + diagnosis.error().message}};
+  if (diagnosis && !options.evidence_path.empty()) {
+    if (const Status status = write_output_file(options.evidence_path, (*observer)->get_recording()); !status)
+      return make_error(status.error().code, "--save-evidence: {}", status.error().message);
+  }
   return report;
 }
 

@@ -147,6 +147,8 @@ Result<ExitStatus> run_stacks(const CommandContext& context, const Options& opti
   constexpr int kMaxHeapBlockBytes = 32 << 20;
   ::mallopt(M_MMAP_THRESHOLD, kMaxHeapBlockBytes);
   ::mallopt(M_TRIM_THRESHOLD, 4 * kMaxHeapBlockBytes);
+  if (!options.evidence_path.empty() && !options.needs_diagnosis())
+    return make_error(EINVAL, "--save-evidence needs the format text, json or html, got {}", options.format);
   if (!options.load_path.empty())
     return load_report(options.load_path).and_then([&](Report&& report) {
       return print_report(std::move(report), options);
@@ -231,6 +233,8 @@ void tgfs::add_diagnose_command(CommandLine& command_line) {
   CLI::App& command = stacks::add_job_command(
       command_line, "diagnose", "Tells whether a job is hung or stalled, and which ranks cause it.", options);
   command.remove_option(command.get_option("--stop"));
+  add_text_option(command, "--save-evidence", "FILE", options->evidence_path,
+                  "Saves the input of the diagnosis, for the report of a wrong verdict.");
   command.get_option("--samples")
       ->check(CLI::Range(2U, stacks::kMaxSampleCount).description(""))
       ->each([options](const std::string&) { options->has_fixed_duration = false; });
