@@ -149,7 +149,10 @@ std::string Explainer::describe_other_ranks(const RankGroup& suspect) const {
   const Finding& finding = largest->finding;
   const std::string_view verb = largest_count == 1 ? "rank waits" : "ranks wait";
   const Thread& thread = finding.get_last_thread();
-  if (!suspect.has_exited() && suspect.finding.get_last_thread().location == thread.location) {
+  const bool has_other_call =
+      suspect.finding.call && finding.call && suspect.finding.call->name != finding.call->name;
+  if (!suspect.has_exited() && !has_other_call &&
+      suspect.finding.get_last_thread().location == thread.location) {
     const auto& frames = suspect.finding.get_last_thread().frames;
     const auto [own_caller, other_caller] = std::ranges::mismatch(frames, thread.frames);
     if (own_caller == frames.end() || other_caller == thread.frames.end() ||

@@ -63,7 +63,7 @@ void call_other_collective(void) {
   MPI_Bcast(&item, 1, MPI_INT, 1, WORLD);
 }
 
-// job: verdict=hung|stalled suspect=1 reason="MPI_Barrier.*2 ranks wait (there )?in MPI_Bcast"
+// job: verdict=hung|stalled suspect=1 reason="MPI_Barrier.*2 ranks wait in MPI_Bcast"
 void call_other_collective_on_one_line(void) {
   rank == 1 ? MPI_Barrier(WORLD) : MPI_Bcast(&item, 1, MPI_INT, 1, WORLD);
 }
