@@ -17,7 +17,8 @@ inline constexpr uint64_t kMaxWriteBytes = uint64_t{512} << 10;
 
 inline constexpr uint32_t kDefaultPermissions = 0666;
 
-enum class FileType : uint8_t { kFile, kDirectory };
+// Only `nodes/NODE/links/` has symbolic links. See make_links_directory.
+enum class FileType : uint8_t { kFile, kDirectory, kLink };
 
 struct Attributes {
   FileType type = FileType::kFile;
@@ -46,13 +47,14 @@ struct FileVersion {
   int64_t modification_seconds = 0;
   uint32_t modification_nanoseconds = 0;
   uint64_t birth_nanoseconds = 0;  // Since the epoch. 0 if unknown.
+  std::string link_target;         // Of a symbolic link, unless it leads out of its export.
 
   bool operator==(const FileVersion&) const = default;
   TGFS_FIELDS(device_id, inode_number, size, modification_seconds, modification_nanoseconds,
-              birth_nanoseconds)
+              birth_nanoseconds, link_target)
 };
 
-// How a file of `follow/` is read. See docs/files.md.
+// How a file of `follow/` is read. See docs/follow.md.
 enum class CursorMode : uint8_t { kPlain, kResumable, kSnapshot };
 
 struct ByteRange {

@@ -16,10 +16,6 @@ bool is_shared_file(const FileVersion& version);
 // Whether the file reports size 0 whatever its content, as in procfs.
 bool has_unknown_size(const FileVersion& version);
 
-// Instead of a size, a directory has the distance to the first directory of its path that is the same one.
-inline void set_cycle_length(FileVersion& directory, uint64_t length) { directory.size = length; }
-inline uint64_t get_cycle_length(const FileVersion& directory) { return directory.size; }
-
 // A shared file system has another `device_id` on each host, so there the state must be equal too.
 bool is_same_file(const FileVersion& first, FileVersion second);
 

@@ -6,7 +6,6 @@
 #include <climits>
 #include <cstring>
 
-#include "base/common/file_version.h"
 #include "base/common/memory_budget.h"
 #include "provider/entry/basic_entries.h"
 #include "provider/exports/pinned_file.h"
@@ -19,10 +18,12 @@ using Listing = std::vector<DirectoryEntry>;
 struct TreeSettings {
   std::string node_name;
   FileFactory make_file = nullptr;
+  bool keeps_links = false;
   bool is_writable = false;
   std::string root_path;  // As in FileLookup.
   std::string directory_path;
-  std::vector<InodePointer> ancestors;  // Along the path, which may have links.
+  std::vector<InodePointer> ancestors;  // Along the path.
+  bool has_link = false;                // In the path.
 
   bool is_followed() const { return make_file == make_followed_file; }
 };
@@ -52,6 +53,30 @@ class RefusedLink final : public Entry {
   const Error error_;
 };
 
+constexpr Attributes kLinkAttributes{FileType::kLink, false};
+
+class SymbolicLink final : public Entry {
+ public:
+  explicit SymbolicLink(FileVersion version) : version_(std::move(version)) {}
+
+  Attributes get_attributes() const override { return kLinkAttributes; }
+  std::optional<uint64_t> get_size() const override { return version_.link_target.size(); }
+  std::optional<FileVersion> get_version() const override { return version_; }
+
+ private:
+  const FileVersion version_;
+};
+
+Result<EntryPointer> make_symbolic_link(const Location& link, Blocking blocking) {
+  const Result<std::string> target = read_confined_target(link, blocking);
+  const int code = target ? 0 : target.error().code;
+  if (!target && code != EXDEV && code != ELOOP && code != ENOENT && code != ENOTDIR)
+    return forward_error(target);
+  FileVersion version = link.inode->make_version(link.inode->get_status());
+  version.link_target = target.value_or("");
+  return std::make_shared<SymbolicLink>(std::move(version));
+}
+
 class ExportedDirectory final : public Entry {
  public:
   ExportedDirectory(TreeSettings settings, LocationPointer location)
@@ -62,15 +87,7 @@ class ExportedDirectory final : public Entry {
 
   std::optional<FileVersion> get_version() const override {
     const InodePointer& inode = location_->inode;
-    if (!inode) return std::nullopt;
-    const struct stat& status = inode->get_status();
-    const auto alias = std::ranges::find_if(settings_.ancestors, [&](const InodePointer& ancestor) {
-      return ancestor && ancestor->get_status().st_dev == status.st_dev &&
-             ancestor->get_status().st_ino == status.st_ino;
-    });
-    FileVersion version = inode->make_version(status);
-    set_cycle_length(version, settings_.ancestors.end() - alias);
-    return version;
+    return inode ? std::optional(inode->make_version(inode->get_status())) : std::nullopt;
   }
 
   Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override {
@@ -90,6 +107,8 @@ class ExportedDirectory final : public Entry {
 
   Result<Listing> list_children(Blocking blocking) override {
     if (!location_->inode) return make_not_found_error(location_->name);
+    if (is_cycle())
+      return make_error(ELOOP, "a symbolic link leads back to the directory '{}'", location_->name);
     if (blocking == Blocking::kForbidden) return make_would_block_error();
     FileDescriptor descriptor(
         openat(location_->inode->get_descriptor(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -115,6 +134,8 @@ class ExportedDirectory final : public Entry {
         listing.push_back({item->d_name, file_attributes});
       } else if (item->d_type == DT_DIR) {
         if (check_entry_name(item->d_name)) listing.push_back({item->d_name, get_attributes()});
+      } else if (item->d_type == DT_LNK && settings_.keeps_links) {
+        listing.push_back({item->d_name, kLinkAttributes});
       } else if (const Result<EntryPointer> child = find_child(item->d_name, blocking)) {
         listing.push_back({item->d_name, (*child)->get_attributes()});
       } else if (child.error().code != ENOENT && child.error().code != ENOTDIR) {
@@ -126,16 +147,27 @@ class ExportedDirectory final : public Entry {
   }
 
  private:
+  // Whether a link has led back to a directory of the path. A traversal that listed it would never end.
+  bool is_cycle() const {
+    const struct stat& status = location_->inode->get_status();
+    return settings_.has_link && std::ranges::any_of(settings_.ancestors, [&](const InodePointer& ancestor) {
+             return ancestor && ancestor->get_status().st_dev == status.st_dev &&
+                    ancestor->get_status().st_ino == status.st_ino;
+           });
+  }
+
   Result<EntryPointer> look_up_child(std::string_view name, bool may_be_missing, Blocking blocking) const {
+    const auto resolve_name = settings_.keeps_links ? pin_child : resolve_child;
     const auto look_up_once = [&]() -> Result<EntryPointer> {
       Result<LocationPointer> target = location_->inode || !check_entry_name(name)
-                                           ? resolve_child(location_, name, blocking)
+                                           ? resolve_name(location_, name, blocking)
                                            : make_missing_location(name);
       // A link can lead into a directory that has yet to appear.
       if (!target && target.error().code == ENOENT && settings_.is_followed() && check_entry_name(name))
         target = make_missing_location(name);
       if (target && !(*target)->inode && !may_be_missing) return make_not_found_error(name);
-      return make_child(name, target);
+      return target && (*target)->is_link() ? make_symbolic_link(**target, blocking)
+                                            : make_child(name, target);
     };
     const uint64_t replacement_count = get_replacement_count();
     Result<EntryPointer> child = look_up_once();
@@ -157,6 +189,7 @@ class ExportedDirectory final : public Entry {
   Result<EntryPointer> make_directory(std::string_view name, LocationPointer location) const {
     TreeSettings settings = settings_;
     settings.ancestors.push_back(location_->inode);
+    settings.has_link |= location->parent != location_;
     if (settings.is_followed() && settings.directory_path.append("/").append(name).size() > PATH_MAX)
       return make_error(ENAMETOOLONG, "the path of a followed file takes at most {} bytes", PATH_MAX);
     return std::make_shared<ExportedDirectory>(std::move(settings), std::move(location));
@@ -172,10 +205,10 @@ class ExportedDirectory final : public Entry {
 
 class ExportsDirectory final : public Directory {
  public:
-  ExportsDirectory(std::string node_name, std::span<const Export> exports, FileFactory make_file)
-      : node_name_(std::move(node_name)), exports_(exports.begin(), exports.end()), make_file_(make_file) {
+  ExportsDirectory(TreeSettings settings, std::span<const Export> exports)
+      : settings_(std::move(settings)), exports_(exports.begin(), exports.end()) {
     for (Export& exported : exports_)
-      exported.directory = expand_placeholder(exported.directory, "{node}", node_name_);
+      exported.directory = expand_placeholder(exported.directory, "{node}", settings_.node_name);
   }
 
   Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override {
@@ -183,7 +216,7 @@ class ExportsDirectory final : public Directory {
   }
 
   Result<EntryPointer> prepare_directory(std::string_view name, Blocking blocking) override {
-    return look_up_export(name, /*may_be_missing=*/make_file_ == make_followed_file, blocking);
+    return look_up_export(name, /*may_be_missing=*/settings_.is_followed(), blocking);
   }
 
   Result<Listing> list_children(Blocking /*blocking*/) override {
@@ -202,14 +235,14 @@ class ExportsDirectory final : public Directory {
     if (!root && root.error().code == ENOENT && may_be_missing)
       root = std::make_shared<const Location>(Location{nullptr, exported->directory, nullptr});
     if (!root) return forward_error(root);
-    TreeSettings settings{node_name_, make_file_, exported->is_writable};
+    TreeSettings settings = settings_;
+    settings.is_writable = exported->is_writable;
     if (settings.is_followed()) settings.root_path = exported->directory;
     return std::make_shared<ExportedDirectory>(std::move(settings), std::move(*root));
   }
 
-  const std::string node_name_;
+  const TreeSettings settings_;
   std::vector<Export> exports_;
-  const FileFactory make_file_;
 };
 
 }  // namespace
@@ -231,7 +264,12 @@ uint64_t ExportedEntry::get_ordering_key() const {
 
 EntryPointer make_exports_directory(const std::string& node_name, std::span<const Export> exports,
                                     FileFactory make_file) {
-  return std::make_shared<ExportsDirectory>(node_name, exports, make_file);
+  return std::make_shared<ExportsDirectory>(TreeSettings{node_name, make_file}, exports);
+}
+
+EntryPointer make_links_directory(const std::string& node_name, std::span<const Export> exports) {
+  return std::make_shared<ExportsDirectory>(TreeSettings{node_name, make_regular_file, /*keeps_links=*/true},
+                                            exports);
 }
 
 tl::unexpected<Error> make_read_only_error() {

@@ -52,6 +52,10 @@ EntryPointer make_uploaded_file(FileLookup lookup);
 EntryPointer make_exports_directory(const std::string& node_name, std::span<const Export> exports,
                                     FileFactory make_file);
 
+// `links/`: as `files/`, but a symbolic link is an entry of its own and is not followed. The mount takes the
+// types and listings of `files/` from here.
+EntryPointer make_links_directory(const std::string& node_name, std::span<const Export> exports);
+
 tl::unexpected<Error> make_read_only_error();
 
 }  // namespace tgfs

@@ -28,6 +28,23 @@ EntryPointer make_system_directory() {
   return make_fixed_directory(std::move(files));
 }
 
+// Has `links/`, but does not list it: a traversal would visit each exported file once more.
+class NodeDirectory final : public Directory {
+ public:
+  NodeDirectory(EntryPointer tree, EntryPointer links) : tree_(std::move(tree)), links_(std::move(links)) {}
+
+  Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override {
+    return name == "links" ? links_ : tree_->find_child(name, blocking);
+  }
+  Result<std::vector<DirectoryEntry>> list_children(Blocking blocking) override {
+    return tree_->list_children(blocking);
+  }
+
+ private:
+  const EntryPointer tree_;
+  const EntryPointer links_;
+};
+
 }  // namespace
 
 EntryPointer build_node_root(const std::string& node_name, ProcessProvider& provider,
@@ -44,9 +61,11 @@ EntryPointer build_node_root(const std::string& node_name, ProcessProvider& prov
                             {"upload", make_exports_directory(node_name, exports, make_uploaded_file)}});
   std::vector<NamedEntry> view_directories;
   for (const View& view : views) view_directories.push_back({view.name, build_view(view, node_tree)});
+  const auto node_directory =
+      std::make_shared<NodeDirectory>(node_tree, make_links_directory(node_name, exports));
   // The overlay merges the roots of all nodes, which grafts each node's tree at `nodes/NAME`.
   return make_fixed_directory({{"jobs", jobs},
-                               {"nodes", extend_tree(node_tree, {node_name})},
+                               {"nodes", extend_tree(node_directory, {node_name})},
                                {"views", make_fixed_directory(std::move(view_directories))}});
 }
 

@@ -7,9 +7,9 @@
 namespace tgfs::fuse {
 namespace {
 
-// Long enough for `ls -l`, which calls stat on the entries of each batch before it reads the next.
+// For the directories of jobs, ranks, nodes and processes. `ls -l` calls stat on the entries of each batch
+// before it reads the next, and each stat would otherwise query the nodes.
 constexpr double kListedAttributesTimeoutSeconds = 1.0;
-constexpr Duration kListedTimeTimeout = std::chrono::seconds(2);  // Outlasts the kernel's cache.
 
 struct ListRequest {
   fuse_req_t request;
@@ -18,21 +18,6 @@ struct ListRequest {
   size_t offset;
   bool has_attributes;  // READDIRPLUS.
 };
-
-bool is_path_of_one_node(const std::string& path) {
-  return path.starts_with("/nodes/") && path.find("/@") == std::string::npos;
-}
-
-void cache_listed_attributes(MountState& state, fuse_entry_param& entry) {
-  const InodePointer inode = state.inodes.get_inode(entry.ino);
-  // A listing lacks the times of a real directory. A stat of an export itself could wait for a hung file
-  // system.
-  if (is_path_of_one_node(inode->path) && !state.file_system.predict_attributes(inode->path)) return;
-  if (inode->open_count == 0) inode->listed_time = std::time(nullptr);
-  inode->listed_time_expiry = Clock::now() + kListedTimeTimeout;
-  entry.attr = make_stat(*inode);
-  entry.attr_timeout = kListedAttributesTimeoutSeconds;
-}
 
 // Appends the entry if it fits into `buffer`, and returns its size in either case.
 size_t append_entry(const ListRequest& list, const DirectoryEntry& entry, off_t next_offset,
@@ -43,16 +28,16 @@ size_t append_entry(const ListRequest& list, const DirectoryEntry& entry, off_t 
   std::string path = list.directory->get_child_path(entry.name);
   fuse_entry_param parameters{};
   parameters.attr.st_ino = get_serial_number(path);
-  parameters.attr.st_mode = is_directory(status) ? S_IFDIR : S_IFREG;
+  parameters.attr.st_mode = get_file_format(entry.attributes.type);
   if (!list.has_attributes)
     return fuse_add_direntry(list.request, buffer.data(), buffer.size(), name, &parameters.attr, next_offset);
 
   const size_t entry_size = fuse_add_direntry_plus(list.request, nullptr, 0, name, nullptr, 0);
   if (entry_size > buffer.size()) return entry_size;
-  // A file is left to its own lookup, which gives it a new inode and its size.
-  if (is_directory(status) && entry.name != "." && entry.name != "..") {
+  // A listing lacks the sizes and times of real files and directories, which are left to their own lookups.
+  if (is_directory(status) && entry.name != "." && entry.name != ".." && is_virtual_directory(state, path)) {
     parameters = add_entry(state, list.directory, std::move(path), status);
-    cache_listed_attributes(state, parameters);
+    parameters.attr_timeout = kListedAttributesTimeoutSeconds;
   }
   return fuse_add_direntry_plus(list.request, buffer.data(), buffer.size(), name, &parameters, next_offset);
 }
@@ -78,29 +63,6 @@ Listing add_partial_entry(Listing listing) {
   return listing;
 }
 
-// Returns a callback that runs `on_done` once Inode::opened_version is set too, if `inode` needs that.
-Callback<Listing> fetch_opened_version(MountState& state, const InodePointer& inode,
-                                       Callback<Listing> on_done) {
-  const std::string& path = inode->path;
-  inode->expire_listed_time();
-  if (inode->open_count > 0 || !inode->listed_time || !is_path_of_one_node(path) ||
-      !inode->parent->path.ends_with("/files"))
-    return on_done;
-  const auto pending = std::make_shared<std::pair<int, Result<Listing>>>(2, Listing());
-  const auto finish_call = [pending, on_done = std::move(on_done)] {
-    if (--pending->first == 0) on_done(std::move(pending->second));
-  };
-  state.file_system.stat_path(path, [inode, finish_call](const Result<FileStatus>& status) {
-    if (status) inode->status = *status;
-    inode->opened_version = status ? status->version : std::nullopt;
-    finish_call();
-  });
-  return [pending, finish_call](Result<Listing> listing) {
-    pending->second = std::move(listing);
-    finish_call();
-  };
-}
-
 // The listing is fetched here because the kernel blocks a directory's lookups during READDIR: libfuse 3.14
 // does not pass FUSE_CAP_PARALLEL_DIROPS on.
 void open_directory(fuse_req_t request, const InodePointer& inode, fuse_file_info* info) {
@@ -110,16 +72,14 @@ void open_directory(fuse_req_t request, const InodePointer& inode, fuse_file_inf
     fuse_reply_err(request, EHOSTUNREACH);
     return;
   }
-  const auto reply = [&state, request, inode, thread = fuse_req_ctx(request)->pid](Listing listing) {
+  const auto reply = [&state, request, inode](Listing listing) {
     const fuse_file_info opened{.fh = ++state.last_handle};
     if (fuse_reply_open(request, &opened) != 0) return;
-    state.directories[opened.fh] = {add_partial_entry(std::move(listing)), inode, thread};
-    inode->expire_listed_time();
+    state.directories[opened.fh] = {add_partial_entry(std::move(listing)), inode};
     ++inode->open_count;
   };
-  const Callback<Listing> finish =
-      fetch_opened_version(state, inode, make_callback<Listing>(request, OnInterrupt::kFail, reply));
-  state.file_system.list_directory(inode->path, [finish](Result<Listing> listing) {
+  const Callback<Listing> finish = make_callback<Listing>(request, OnInterrupt::kFail, reply);
+  state.file_system.list_directory(get_lookup_path(inode->path), [finish](Result<Listing> listing) {
     // A file has replaced the directory. After ESTALE, the kernel looks the path up again.
     if (!listing && listing.error().code == ENOTDIR) listing.error().code = ESTALE;
     finish(std::move(listing));
@@ -136,7 +96,7 @@ void read_directory(fuse_req_t request, fuse_ino_t /*id*/, size_t size, off_t of
   const auto reply = [&state, list, handle = info->fh](Listing listing) {
     reply_entries(list, state.directories.at(handle).listing = add_partial_entry(std::move(listing)));
   };
-  state.file_system.list_directory(directory.inode->path,
+  state.file_system.list_directory(get_lookup_path(directory.inode->path),
                                    make_callback<Listing>(request, OnInterrupt::kFail, reply));
 }
 

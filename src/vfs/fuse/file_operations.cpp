@@ -2,7 +2,7 @@
 // writes.
 #include <climits>
 
-#include "base/common/file_version.h"
+#include "vfs/fuse/cache_guard.h"
 #include "vfs/fuse/reopen.h"
 #include "vfs/fuse/request.h"
 #include "vfs/fuse/write_operations.h"
@@ -28,7 +28,6 @@ fuse_file_info add_file(fuse_req_t request, const InodePointer& inode, int flags
 }
 
 void remove_file(MountState& state, uint64_t handle) {
-  state.page_cache->remove_file(handle);
   const auto entry = state.files.extract(handle);
   --entry.mapped().inode->open_count;
   if (--state.file_counts.at(entry.mapped().thread) == 0) state.file_counts.erase(entry.mapped().thread);
@@ -55,15 +54,13 @@ void open_path(fuse_req_t request, const std::string& path, const InodePointer& 
   const int access_flag = (flags & O_CREAT) != 0 && !is_opened_for_writing(flags) ? O_RDWR : 0;
   state.file_system.open_file(
       path, (flags & ~O_EXCL) | access_flag,
-      check_reopen(state, inode, flags, lookup_duration,
-                   make_callback<OpenFilePointer>(request, OnInterrupt::kFail, apply_flags)),
+      check_reopen(state, inode, make_callback<OpenFilePointer>(request, OnInterrupt::kFail, apply_flags)),
       caller);
 }
 
 void start_open(fuse_req_t request, const std::string& path, const InodePointer& inode, int flags,
                 uint32_t permissions, std::function<void(OpenFilePointer)> reply) {
   MountState& state = get_state(request);
-  state.listed_lookup = {};
   const Duration lookup_duration =
       state.walk_timer.take_duration(fuse_req_ctx(request)->pid, path, Clock::now());
   if (!is_opened_for_writing(flags) || state.file_system.predict_attributes(path))
@@ -79,18 +76,9 @@ void open_file(fuse_req_t request, const InodePointer& inode, fuse_file_info* in
   MountState& state = get_state(request);
   const int flags = info->flags;
   const auto reply = [&state, request, inode, flags](OpenFilePointer file) {
-    const fuse_file_info opened = add_file(request, inode, flags, std::move(file));
-    // A file of procfs has content although its size is 0.
-    if (state.may_splice_from_cache && inode->status.version && has_unknown_size(*inode->status.version) &&
-        !is_opened_for_writing(flags) && inode->open_count == 1) {
-      inode->has_nominal_size = true;
-      extend_cached_size(state.session, inode->id, kGeneratedInodeSize, '\0');
-    }
-    if (const std::optional<FileVersion>& version = inode->status.version;
-        version && version->size == 0 && !has_unknown_size(*version) && !is_opened_for_writing(flags))
-      state.page_cache->add_empty_file(state.session, opened.fh, inode, state.files.at(opened.fh).file);
-    // The kernel has cached the size of the lookup, which a write since then has changed.
-    if (inode->status.size) fuse_lowlevel_notify_inval_inode(state.session, inode->id, -1, 0);
+    fuse_file_info opened = add_file(request, inode, flags, std::move(file));
+    guard_cache(state, *inode, flags);
+    opened.keep_cache = inode->cache_access == CacheAccess::kGuarded;
     if (fuse_reply_open(request, &opened) != 0) remove_file(state, opened.fh);
   };
   start_open(request, inode->path, inode, flags, kDefaultPermissions, reply);
@@ -113,28 +101,16 @@ void create_file(fuse_req_t request, const InodePointer& parent, const char* nam
   start_open(request, path, nullptr, flags, (mode & ACCESSPERMS) | S_IWUSR, reply);
 }
 
-void read_file(fuse_req_t request, fuse_ino_t /*id*/, size_t size, off_t offset, fuse_file_info* info) {
+void read_range(fuse_req_t request, uint64_t key, size_t size, off_t offset) {
   MountState& state = get_state(request);
-  // Only a read into the page cache, for sendfile or mmap, has no lock owner. It needs the file's size.
-  if (const Inode& inode = *state.files.at(info->fh).inode;
-      info->lock_owner == 0 && (is_generated_file(inode.status) || inode.has_nominal_size ||
-                                state.files.at(info->fh).file->has_group_size())) {
-    fuse_reply_err(request, EINVAL);
-    return;
-  }
-  const OpenFilePointer file = state.files.at(info->fh).file;
+  const OpenFilePointer file = state.files.at(key).file;
   const bool is_report = file->has_pending_report();
-  if (FileHandle& handle = state.files.at(info->fh); !is_report && is_generated_file(handle.inode->status)) {
+  if (FileHandle& handle = state.files.at(key); !is_report && is_generated_file(handle.inode->status)) {
     // An interrupted read still replaces the content, whose start the caller has then never seen.
     if (offset != 0 && handle.is_content_lost) return reply_status(request, make_lost_content_error(offset));
     handle.is_content_lost = offset == 0;
   }
-  if (info->lock_owner != 0) state.page_cache->record_direct_read(info->fh);
-  std::shared_ptr<const void> cache_read;
-  if (info->lock_owner == 0)
-    cache_read = state.page_cache->begin_read(state.session, info->fh, state.files.at(info->fh).inode, file);
-  const auto reply = [&state, request, offset, key = info->fh, is_report,
-                      cache_read](const ChunkedContent& content) {
+  const auto reply = [&state, request, offset, key, is_report](const ChunkedContent& content) {
     FileHandle& handle = state.files.at(key);
     handle.is_content_lost = false;
     handle.write.has_unread_report = false;
@@ -151,15 +127,18 @@ void read_file(fuse_req_t request, fuse_ino_t /*id*/, size_t size, off_t offset,
   file->read(offset, size, make_callback<ChunkedContent>(request, OnInterrupt::kFail, reply));
 }
 
+void read_file(fuse_req_t request, fuse_ino_t /*id*/, size_t size, off_t offset, fuse_file_info* info) {
+  // Only a read into the page cache has no lock owner.
+  if (info->lock_owner != 0) return read_range(request, info->fh, size, offset);
+  check_cache_read(request, get_state(request).files.at(info->fh).inode,
+                   std::bind_front(read_range, request, info->fh, size, offset));
+}
+
 // close has returned already, so only `results/` reports a failure here.
 void release_file(fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info) {
   MountState& state = get_state(request);
   const FileHandle& handle = state.files.at(info->fh);
-  const auto shares_file = [&](const auto& entry) {
-    return entry.first != info->fh && entry.second.file == handle.file;
-  };
-  if (handle.inode->open_count == 1 || std::ranges::none_of(state.files, shares_file))
-    handle.file->abandon_reads();
+  handle.file->abandon_reads();
   handle.file->finish([](const Status&) {});
   remove_file(state, info->fh);
   fuse_reply_err(request, 0);

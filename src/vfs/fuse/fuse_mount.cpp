@@ -19,19 +19,13 @@ static_assert(kMaxWriteBytes <= kMaxTransferBytes / 2);
 // The kernel faults in the client's buffer for a whole request, which takes 0.7 ms for a new buffer of 1 MiB.
 constexpr unsigned kSmallReadBytes = 128U << 10;
 
-// From Linux 6.5 on, sendfile reads through the page cache. Up to 5.18, copy_file_range copies between file
-// systems, and stops at the inode's size. This protocol version, of Linux 6.2, lies between them.
-constexpr unsigned kCachedSpliceMinorVersion = 38;
-
 void negotiate_features(void* state, fuse_conn_info* connection) {
-  static_cast<fuse::MountState*>(state)->may_splice_from_cache =
-      connection->proto_minor >= kCachedSpliceMinorVersion;
   connection->max_read = static_cast<fuse::MountState*>(state)->max_read_bytes;
   connection->max_write = kMaxTransferBytes;
   connection->want =
       connection->capable &
       (FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO | FUSE_CAP_PARALLEL_DIROPS |
-       FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS);
+       FUSE_CAP_HANDLE_KILLPRIV | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_AUTO_INVAL_DATA);
 }
 
 // libfuse prints the cause of a failed mount instead of returning it.
@@ -62,12 +56,8 @@ class SessionMount final : public FuseMount {
   ~SessionMount() override {
     watch_.reset();
     if (state_->session != nullptr) {
-      // An invalidation of pages on a worker thread may still use the session.
-      constexpr int kMaxWaitMilliseconds = 1000;
-      for (int count = 0; !state_->page_cache->release_session() && count < kMaxWaitMilliseconds; ++count)
-        usleep(1000);
       fuse_session_unmount(state_->session);
-      if (state_->page_cache->release_session()) fuse_session_destroy(state_->session);
+      fuse_session_destroy(state_->session);
     }
     std::free(buffer_.mem);
   }
@@ -79,6 +69,7 @@ class SessionMount final : public FuseMount {
     fuse::add_directory_operations(operations);
     fuse::add_file_operations(operations);
     fuse::add_write_operations(operations);
+    fuse::add_cache_guard_operations(operations);
     fuse::add_lock_operations(operations);
     fuse_args arguments{};
     fuse_opt_add_arg(&arguments, "tgfsd");

@@ -9,22 +9,12 @@
 #include <set>
 #include <vector>
 
-#include "base/common/file_version.h"
-
 namespace tgfs::fuse {
 namespace {
 
 uint64_t count_inode_bytes(std::string_view path) {
   constexpr uint64_t kTableEntryBytes = 128;
   return sizeof(Inode) + kTableEntryBytes + path.size();
-}
-
-// Returns the highest of `directory` and its ancestors that is the real directory with `version`.
-const Inode& find_first_alias(const Inode& directory, const FileVersion& version) {
-  const Inode* first = &directory;
-  for (uint64_t count = get_cycle_length(version); count > 0 && first->parent; --count)
-    first = first->parent.get();
-  return *first;
 }
 
 }  // namespace
@@ -61,20 +51,6 @@ InodePointer InodeTable::add_lookup(const InodePointer& parent, std::string path
   return inode;
 }
 
-void InodeTable::expire_pins() {
-  const TimePoint now = Clock::now();
-  for (; !pins_.empty() && pins_.front().first <= now; pins_.pop_front())
-    pinned_byte_count_ -= count_inode_bytes(pins_.front().second->path);
-}
-
-bool InodeTable::pin_inode(const InodePointer& inode, Duration duration) {
-  expire_pins();
-  if (pinned_byte_count_ > max_byte_count_ / 2) return false;
-  pinned_byte_count_ += count_inode_bytes(inode->path);
-  pins_.emplace_back(Clock::now() + duration, inode);
-  return true;
-}
-
 void InodeTable::forget_lookups(fuse_ino_t id, uint64_t lookup_count) {
   const auto found = inodes_.find(id);
   if (found != inodes_.end() && (found->second->lookup_count -= lookup_count) == 0)
@@ -105,7 +81,6 @@ std::vector<InodePointer> InodeTable::find_working_directories() const {
 }
 
 void InodeTable::evict_inodes() {
-  expire_pins();
   std::set<std::tuple<Retention, uint64_t, fuse_ino_t>> unused;
   const uint64_t min_age = inodes_.size() / 8;  // The latest ones may be between a lookup and its open.
   const auto add_if_unused = [&](fuse_ino_t id) {
@@ -129,28 +104,35 @@ void InodeTable::evict_inodes() {
   eviction_byte_count_ = std::max(memory_.size() + step_bytes, max_byte_count_);
 }
 
+mode_t get_file_format(FileType type) {
+  if (type == FileType::kLink) return S_IFLNK;
+  return type == FileType::kDirectory ? S_IFDIR : S_IFREG;
+}
+
 struct stat make_stat(const Inode& inode) {
   static const uid_t user = ::getuid();
   static const gid_t group = ::getgid();
+  static const time_t start_time = std::time(nullptr);
   struct stat result {};
   result.st_ino = get_serial_number(inode.path);
-  result.st_mode = (is_directory(inode.status) ? S_IFDIR | S_IXUSR : S_IFREG) | S_IRUSR |
-                   (inode.status.attributes.is_writable ? S_IWUSR : 0);
+  const auto [type, is_writable] = inode.status.attributes;
+  result.st_mode = get_file_format(type) | S_IRUSR | (is_writable ? S_IWUSR : 0) |
+                   (type == FileType::kDirectory ? S_IXUSR : 0) | (type == FileType::kLink ? ACCESSPERMS : 0);
   result.st_nlink = 1;  // For a directory, tells find that the number of subdirectories is unknown.
   result.st_uid = user;
   result.st_gid = group;
   result.st_size = static_cast<off_t>(inode.status.size.value_or(0));
   result.st_blocks = (result.st_size + 511) / 512;
   result.st_blksize = kMaxWriteBytes;  // Programs size their buffers by it.
-  result.st_atime = result.st_mtime = result.st_ctime = std::time(nullptr);
+  result.st_atime = result.st_mtime = std::time(nullptr);
+  // tar reports a change if this time differs between its open and its close.
+  result.st_ctime = type == FileType::kDirectory ? start_time : result.st_mtime;
   if (const std::optional<FileVersion>& version = inode.status.version) {
     result.st_atim = result.st_mtim =
         result.st_ctim = {version->modification_seconds, version->modification_nanoseconds};
-    // `tail -F` detects a rotation by the number, and `find` a link to an ancestor.
-    result.st_ino = is_directory(inode.status) ? get_serial_number(find_first_alias(inode, *version).path)
-                                               : result.st_ino ^ version->inode_number;
+    // `tail -F` detects a rotation by the number.
+    if (type != FileType::kDirectory) result.st_ino ^= version->inode_number;
   }
-  if (inode.listed_time) result.st_atim = result.st_mtim = result.st_ctim = {*inode.listed_time, 0};
   return result;
 }
 

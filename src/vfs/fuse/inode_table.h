@@ -4,7 +4,6 @@
 #include <absl/container/flat_hash_map.h>
 #include <fuse_lowlevel.h>
 
-#include <deque>
 #include <vector>
 
 #include "protocol/front_end/group_service.h"
@@ -18,10 +17,8 @@ enum class Retention : uint8_t {
   kEntered,    // A directory that may be the working directory of a process that /proc doesn't show.
 };
 
-// sendfile reads through the page cache, and copies nothing from an inode of size 0. So the kernel's inode of
-// a generated file has this size, which makes such a read arrive here and fail; the caller then falls back to
-// read.
-inline constexpr off_t kGeneratedInodeSize = 4096;
+// What a read into the kernel's page cache gets. See cache_guard.h.
+enum class CacheAccess : uint8_t { kRefused, kGuarded, kAllowed };
 
 struct Inode;
 using InodePointer = std::shared_ptr<Inode>;
@@ -34,19 +31,9 @@ struct Inode {
   uint64_t lookup_count = 0;
   uint64_t last_use = 0;
   uint32_t open_count = 0;
-  bool has_nominal_size = false;  // A real file that reported size 0 has kGeneratedInodeSize in the kernel.
+  CacheAccess cache_access = CacheAccess::kRefused;
   Retention retention = Retention::kTransient;
-  // A listing gives a directory the current time, which the kernel caches. tar compares the times at its open
-  // and close, so that time stays until `listed_time_expiry`, and then until the directory is closed.
-  std::optional<time_t> listed_time;
-  TimePoint listed_time_expiry;
-  // Of an export's root at its open with `listed_time`, which a later change ends.
-  std::optional<FileVersion> opened_version;
 
-  void expire_listed_time() {
-    const bool is_changed = opened_version && status.version != opened_version;
-    if (open_count == 0 ? Clock::now() > listed_time_expiry : is_changed) listed_time.reset();
-  }
   std::string get_child_path(std::string_view name) const { return fmt::format("{}/{}", path, name); }
 };
 
@@ -64,8 +51,6 @@ class InodeTable {
   InodePointer get_inode(fuse_ino_t id);
   // Counts one reference by the kernel to the child of `parent` at `path`.
   InodePointer add_lookup(const InodePointer& parent, std::string path, const FileStatus& status);
-  // Prevents the eviction of `inode` for `duration`. Returns false if half of the table is pinned already.
-  bool pin_inode(const InodePointer& inode, Duration duration);
   void forget_lookups(fuse_ino_t id, uint64_t lookup_count);
   // Makes the next lookup of `path` create an inode: the kernel refuses to reuse that of a removed directory.
   void unlink_directory(const std::string& path) { directories_.erase(path); }
@@ -73,7 +58,6 @@ class InodeTable {
  private:
   void erase_inode(const Inode& inode);
   std::vector<InodePointer> find_working_directories() const;
-  void expire_pins();
   void evict_inodes();
 
   absl::flat_hash_map<fuse_ino_t, InodePointer> inodes_;
@@ -83,13 +67,14 @@ class InodeTable {
   uint64_t eviction_byte_count_ = max_byte_count_;  // Higher while the inodes in use exceed that.
   fuse_ino_t last_id_ = FUSE_ROOT_ID - 1;
   uint64_t use_count_ = 0;
-  std::deque<std::pair<TimePoint, InodePointer>> pins_;  // With their expiries.
-  uint64_t pinned_byte_count_ = 0;
   InodePointer root_;
 };
 
 inline bool is_directory(const FileStatus& status) { return status.attributes.type == FileType::kDirectory; }
 inline bool is_generated_file(const FileStatus& status) { return !is_directory(status) && !status.size; }
+
+// Returns the file type bits of `st_mode`.
+mode_t get_file_format(FileType type);
 
 // Generated files have size 0, as in /proc.
 struct stat make_stat(const Inode& inode);

@@ -52,10 +52,8 @@ std::shared_ptr<InterruptMonitor::Watch> InterruptMonitor::watch_request(fuse_re
 
 void InterruptMonitor::check_requests() {
   std::erase_if(signaled_watches_, [](const std::shared_ptr<Watch>& watch) {
-    if (watch->request != nullptr && has_interrupting_signal(fuse_req_ctx(watch->request)->pid)) {
-      fuse_req_t request = std::exchange(watch->request, nullptr);
-      watch->attributes ? fuse_reply_attr(request, &*watch->attributes, 0) : fuse_reply_err(request, EINTR);
-    }
+    if (watch->request != nullptr && has_interrupting_signal(fuse_req_ctx(watch->request)->pid))
+      fuse_reply_err(std::exchange(watch->request, nullptr), EINTR);
     return watch->request == nullptr;
   });
   if (!signaled_watches_.empty()) timer_->set_expiry(Clock::now() + kPollInterval);

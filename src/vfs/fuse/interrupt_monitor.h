@@ -4,7 +4,6 @@
 #include <fuse_lowlevel.h>
 
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "runtime/transport/event_loop.h"
@@ -17,8 +16,7 @@ class InterruptMonitor {
  public:
   struct Watch : std::enable_shared_from_this<Watch> {
     InterruptMonitor* monitor = nullptr;
-    fuse_req_t request = nullptr;           // Null once it has been released or has failed with EINTR.
-    std::optional<struct stat> attributes;  // If set, the answer instead of EINTR.
+    fuse_req_t request = nullptr;  // Null once it has been released or has failed with EINTR.
 
     // Ends the monitoring. Returns false if the request has failed with EINTR, and must not be used.
     bool release_request();

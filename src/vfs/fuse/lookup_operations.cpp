@@ -2,21 +2,28 @@
 //
 // Where the layout implies an entry's type, a lookup succeeds without asking a node. An open thus costs one
 // trip through the tree, and has its own error and deadline. stat and access, which the kernel passes on,
-// check that the entry exists.
+// check that the entry exists. The kernel keeps no other entry, so each walk asks the nodes for its type.
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <unistd.h>
 
-#include "vfs/fuse/caller_files.h"
+#include "base/common/file_version.h"
+#include "vfs/fuse/cache_guard.h"
 #include "vfs/fuse/request.h"
 #include "vfs/fuse/write_operations.h"
+#include "vfs/namespace/subtree.h"
 
 namespace tgfs::fuse {
 namespace {
 
 constexpr double kDirectoryEntryTimeoutSeconds = 1.0;
-constexpr Duration kDirectoryPinDuration = std::chrono::milliseconds(1500);  // Outlasts the kernel's entry.
-// Saves the stat that follows a real file's lookup a second trip to the node.
+// Saves the stat that follows a real file's lookup a second round trip. No other walk gets that inode.
 constexpr double kSizeTimeoutSeconds = 0.002;
-constexpr Duration kListedLookupTimeout = std::chrono::milliseconds(2);
+
+// A name that starts with `@` is written with `@@`.
+std::string escape_link_target(const std::string& target) {
+  return absl::StrReplaceAll('/' + target, {{"/@", "/@@"}}).substr(1);
+}
 
 void reply_entry(fuse_req_t request, const InodePointer& parent, const std::string& path,
                  const FileStatus& status) {
@@ -26,42 +33,20 @@ void reply_entry(fuse_req_t request, const InodePointer& parent, const std::stri
   if (fuse_reply_entry(request, &entry) != 0) state.inodes.forget_lookups(entry.ino, 1);
 }
 
-bool has_open_directory(fuse_req_t request, const InodePointer& inode) {
-  return std::ranges::any_of(get_state(request).directories, [&](const auto& entry) {
-    return entry.second.inode == inode && entry.second.thread == fuse_req_ctx(request)->pid;
-  });
-}
-
-void record_listed_lookup(fuse_req_t request, const InodePointer& parent, const std::string& path,
-                          const FileStatus& status) {
-  MountState& state = get_state(request);
-  const pid_t thread = fuse_req_ctx(request)->pid;
-  if (!has_open_directory(request, parent)) return;
-  state.listed_lookup = {thread, path, status, std::chrono::steady_clock::now() + kListedLookupTimeout};
-}
-
 void look_up_entry(fuse_req_t request, const InodePointer& parent, const char* name) {
   MountState& state = get_state(request);
   const std::string path = parent->get_child_path(name);
   if (const auto attributes = state.file_system.predict_attributes(path))
     return reply_entry(request, parent, path, {*attributes});
-  if (const ListedLookup& listed = state.listed_lookup; listed.thread == fuse_req_ctx(request)->pid &&
-                                                        listed.path == path &&
-                                                        std::chrono::steady_clock::now() < listed.expiry) {
-    return reply_entry(request, parent, path, listed.status);
-  }
   const auto reply = make_callback<FileStatus>(request, OnInterrupt::kFail,
-                                               [request, parent, path](const FileStatus& status) {
-                                                 record_listed_lookup(request, parent, path, status);
-                                                 reply_entry(request, parent, path, status);
-                                               });
+                                               std::bind_front(reply_entry, request, parent, path));
   const auto record_and_reply = [reply, path, weak_state = state.weak_from_this(),
                                  thread = fuse_req_ctx(request)->pid,
                                  start = Clock::now()](const Result<FileStatus>& status) {
     if (const auto live_state = weak_state.lock()) live_state->walk_timer.add_lookup(thread, path, start);
     reply(status);
   };
-  state.file_system.stat_path(path, record_and_reply);
+  state.file_system.stat_path(get_lookup_path(path), record_and_reply);
 }
 
 void forget_inode(fuse_req_t request, fuse_ino_t id, uint64_t lookup_count) {
@@ -69,56 +54,60 @@ void forget_inode(fuse_req_t request, fuse_ino_t id, uint64_t lookup_count) {
   fuse_reply_none(request);
 }
 
-// An open directory outlasts its removal. find and du take two failures of its fstat for a cycle.
-void stat_open_directory(fuse_req_t request, const Inode& inode, const Callback<FileStatus>& on_done) {
+void read_link(fuse_req_t request, const InodePointer& inode) {
+  const std::optional<FileVersion>& version = inode->status.version;
+  if (!version || version->link_target.empty()) return reply_status(request, make_error(EACCES, ""));
+  fuse_reply_readlink(request, escape_link_target(version->link_target).c_str());
+}
+
+// The path may lead to another file by now. No signal interrupts this: no program repeats an fstat or lseek.
+void stat_open_file(fuse_req_t request, const InodePointer& inode, bool is_seek) {
   MountState& state = get_state(request);
-  const auto check_removal = [weak_state = state.weak_from_this(), thread = fuse_req_ctx(request)->pid,
-                              last_status = inode.status, on_done](const Result<FileStatus>& status) {
-    const auto live_state = weak_state.lock();
-    if (!live_state || status || status.error().code != ENOENT) return on_done(status);
-    inspect_stat(*live_state, thread, [=](bool has_path) { on_done(has_path ? status : last_status); });
-  };
-  state.file_system.stat_path(inode.path, check_removal);
+  // Each open has its own inode, and fstat passes no handle.
+  const uint64_t key = find_latest_handle(state, inode);
+  FileHandle& handle = state.files.at(key);
+  if (handle.file->has_group_size()) return reply_group_size(request, key, is_seek);
+  const bool is_generated = is_generated_file(inode->status);
+  // As in /proc, a reader cannot seek to an end that is unknown.
+  if (is_seek && !is_opened_for_writing(handle.flags) &&
+      (is_generated || (inode->status.version && has_unknown_size(*inode->status.version))))
+    return reply_status(request, make_error(EINVAL, ""));
+  if (is_generated)
+    return is_seek ? reply_seek_attributes(request, *inode, 0) : reply_attributes(request, *inode);
+  handle.write.position.record_size(0, /*is_uniform=*/true);
+  const Callback<void> reply = make_callback<void>(request, OnInterrupt::kContinue, [=] {
+    if (is_seek) end_guard(*inode);
+    reply_attributes(request, *inode);
+  });
+  const bool may_be_upload = !inode->status.version && inode->path.find("/upload/") != std::string::npos;
+  handle.file->read_version([=](const Result<FileVersion>& version) {
+    // A file of `upload/` cannot be read, and has no version.
+    if (!version && version.error().code != EINVAL && (version.error().code != EACCES || !may_be_upload))
+      return reply(forward_error(version));
+    if (version) inode->status = {inode->status.attributes, version->size, {}, *version};
+    reply({});
+  });
 }
 
 void get_attributes(fuse_req_t request, const InodePointer& inode, fuse_file_info* info) {
   MountState& state = get_state(request);
-  const bool is_open = inode->open_count > 0 && !is_directory(inode->status);
-  // Each open has its own inode, and fstat passes no handle.
-  const auto handle = is_open ? state.files.find(find_latest_handle(state, inode)) : state.files.end();
-  if (is_open && handle->second.file->has_group_size())
-    return reply_group_size(request, handle->first, /*is_seek=*/info != nullptr);
-  if (is_open && is_generated_file(inode->status)) {
-    // tail relies on SEEK_END giving 0.
-    return info == nullptr ? reply_attributes(request, *inode) : reply_seek_attributes(request, *inode, 0);
-  }
-  const bool is_open_directory = has_open_directory(request, inode);
-  const auto reply = make_callback<FileStatus>(
-      request, is_open ? OnInterrupt::kContinue : OnInterrupt::kFail,
-      [request, inode, is_seek = info != nullptr](const FileStatus& status) {
-        if (status.attributes.type != inode->status.attributes.type)
-          return reply_status(request, make_error(ESTALE, ""));
-        inode->status = status;
-        inode->expire_listed_time();
+  const bool is_open = inode->open_count > 0;
+  if (is_open && !is_directory(inode->status))
+    return stat_open_file(request, inode, /*is_seek=*/info != nullptr);
+  // An open directory outlasts its removal. If its lookup asks the nodes, a stat of its path fails there.
+  const bool outlasts_removal = is_open && !state.file_system.predict_attributes(inode->path);
+  const Callback<void> reply =
+      make_callback<void>(request, is_open ? OnInterrupt::kContinue : OnInterrupt::kFail, [request, inode] {
         record_found_group(request, *inode);
-        is_seek && inode->has_nominal_size ? reply_seek_attributes(request, *inode, status.size.value_or(0))
-                                           : reply_attributes(request, *inode);
-      },
-      // No program repeats an fstat, and each listing has one, so a signal ends it with the last known
-      // status.
-      is_open_directory ? std::optional(make_stat(*inode)) : std::nullopt);
-  if (is_open_directory) return stat_open_directory(request, *inode, reply);
-  if (!is_open) return state.file_system.stat_path(inode->path, reply);
-  handle->second.write.position.record_size(0, /*is_uniform=*/true);
-  // The path may lead to another file by now.
-  const bool may_be_upload = !inode->status.version && inode->path.find("/upload/") != std::string::npos;
-  handle->second.file->read_version(
-      [reply, may_be_upload, last_status = inode->status](const Result<FileVersion>& version) {
-        // A file of `upload/` cannot be read, and has no version.
-        if (!version && version.error().code != EINVAL && (version.error().code != EACCES || !may_be_upload))
-          return reply(forward_error(version));
-        reply(version ? FileStatus{last_status.attributes, version->size, {}, *version} : last_status);
+        reply_attributes(request, *inode);
       });
+  state.file_system.stat_path(get_lookup_path(inode->path), [=](Result<FileStatus> status) {
+    // After ESTALE, the kernel looks the path up again.
+    if (status && status->attributes.type != inode->status.attributes.type) status = make_error(ESTALE, "");
+    if (status) inode->status = *status;
+    const bool is_removed = !status && (status.error().code == ENOENT || status.error().code == ESTALE);
+    reply(status || (is_removed && outlasts_removal) ? Status() : forward_error(status));
+  });
 }
 
 void check_access(fuse_req_t request, const InodePointer& inode, int mask) {
@@ -149,23 +138,31 @@ void remove_directory(fuse_req_t request, const InodePointer& parent, const char
 
 }  // namespace
 
+std::string get_lookup_path(std::string path) {
+  constexpr std::string_view kPrefix = "/nodes/";
+  constexpr std::string_view kFiles = "/files/";
+  const size_t index = path.starts_with(kPrefix) ? path.find('/', kPrefix.size()) : std::string::npos;
+  if (index == std::string::npos || path.compare(index, kFiles.size(), kFiles) != 0) return path;
+  const bool has_selector = absl::StrContains(absl::StrReplaceAll(path, {{"/@@", "/_"}}), "/@");
+  return has_selector ? path : path.replace(index, kFiles.size(), "/links/");
+}
+
+bool is_virtual_directory(MountState& state, const std::string& path) {
+  return path.find("/files/") == std::string::npos && state.file_system.predict_attributes(path);
+}
+
 fuse_entry_param add_entry(MountState& state, const InodePointer& parent, std::string path,
                            const FileStatus& status) {
   const InodePointer inode = state.inodes.add_lookup(parent, std::move(path), status);
   fuse_entry_param entry{.ino = inode->id, .attr = make_stat(*inode)};
-  if (state.may_splice_from_cache && is_generated_file(status)) entry.attr.st_size = kGeneratedInodeSize;
-  // rsync opens real directories with O_PATH, which takes the inode of a cached entry even if it is evicted.
-  const bool needs_pin = inode->path.find("/files/") != std::string::npos;
-  if (is_directory(status) && (!needs_pin || state.inodes.pin_inode(inode, kDirectoryPinDuration)))
+  if (is_generated_file(status)) entry.attr.st_size = kGeneratedInodeSize;
+  if (is_directory(status) && is_virtual_directory(state, inode->path))
     entry.entry_timeout = kDirectoryEntryTimeoutSeconds;
   return entry;
 }
 
 void reply_attributes(fuse_req_t request, const Inode& inode, std::optional<uint64_t> size) {
-  MountState& state = get_state(request);
-  // The kernel returns a reply that an invalidation overtook to the caller, but keeps kGeneratedInodeSize.
-  if (is_generated_file(inode.status) || (inode.has_nominal_size && inode.status.size == uint64_t{0}))
-    fuse_lowlevel_notify_inval_inode(state.session, inode.id, -1, 0);
+  keep_nominal_size(get_state(request), inode);
   struct stat attributes = make_stat(inode);
   if (size) attributes.st_size = static_cast<off_t>(*size);
   fuse_reply_attr(request, &attributes, 0);
@@ -181,6 +178,7 @@ void add_lookup_operations(fuse_lowlevel_ops& operations) {
   operations.lookup = pass_inode<look_up_entry>;
   operations.forget = forget_inode;
   operations.getattr = pass_inode<get_attributes>;
+  operations.readlink = pass_inode<read_link>;
   operations.access = pass_inode<check_access>;
   operations.mkdir = pass_inode<make_directory>;
   operations.rmdir = pass_inode<remove_directory>;

@@ -5,7 +5,6 @@
 
 #include "vfs/fuse/inode_table.h"
 #include "vfs/fuse/interrupt_monitor.h"
-#include "vfs/fuse/page_cache.h"
 #include "vfs/fuse/read_replies.h"
 #include "vfs/fuse/timed_jobs.h"
 #include "vfs/fuse/walk_timer.h"
@@ -27,16 +26,7 @@ struct FileHandle {
 struct DirectoryHandle {
   Listing listing;
   InodePointer inode;
-  pid_t thread = 0;  // That opened it.
   bool has_been_read = false;
-};
-
-// `ls -l` looks each file up three times: for its status, its security label and its ACL.
-struct ListedLookup {
-  pid_t thread = 0;
-  std::string path;
-  FileStatus status;
-  TimePoint expiry;
 };
 
 struct MountState : std::enable_shared_from_this<MountState> {
@@ -45,22 +35,20 @@ struct MountState : std::enable_shared_from_this<MountState> {
         inodes(served_file_system.get_budget()),
         interrupts(loop),
         read_replies(loop),
-        jobs(loop),
-        page_cache(std::make_shared<PageCache>(loop, jobs)) {}
+        jobs(loop) {}
 
   FileSystem& file_system;
   fuse_session* session = nullptr;
-  bool may_splice_from_cache = false;  // See kGeneratedInodeSize.
   unsigned max_read_bytes = 0;
   InodeTable inodes;
   InterruptMonitor interrupts;
   ReadReplies read_replies;
   TimedJobs jobs;
-  std::shared_ptr<PageCache> page_cache;
+  // The reads that await the state of their guard page. See cache_guard.h.
+  absl::flat_hash_map<fuse_req_t, std::function<void(bool)>> guard_checks;
   // The latest threads that were told that a group of real files exists, each with the path's serial number.
   std::deque<std::pair<pid_t, ino_t>> found_groups;
   WalkTimer walk_timer;
-  ListedLookup listed_lookup;  // The latest by a thread that is listing the file's directory.
   absl::flat_hash_map<uint64_t, FileHandle> files;
   absl::flat_hash_map<pid_t, size_t> file_counts;  // By FileHandle::thread.
   absl::flat_hash_map<uint64_t, DirectoryHandle> directories;
@@ -87,11 +75,9 @@ enum class OnInterrupt : uint8_t { kFail, kContinue };
 // Returns a callback that answers `request` with an error, or passes the value to `on_value`, which answers
 // it. The callback does nothing once the request has failed with EINTR or the mount is gone.
 template <typename Value, typename Handler>
-Callback<Value> make_callback(fuse_req_t request, OnInterrupt on_interrupt, Handler on_value,
-                              const std::optional<struct stat>& interrupt_attributes = std::nullopt) {
+Callback<Value> make_callback(fuse_req_t request, OnInterrupt on_interrupt, Handler on_value) {
   MountState& state = get_state(request);
   auto watch = on_interrupt == OnInterrupt::kFail ? state.interrupts.watch_request(request) : nullptr;
-  if (watch) watch->attributes = interrupt_attributes;
   return [request, watch = std::move(watch), weak_state = state.weak_from_this(),
           on_value = std::move(on_value)](Result<Value> result) {
     if (weak_state.expired() || (watch && !watch->release_request())) return;
@@ -125,6 +111,13 @@ inline uint64_t find_latest_handle(const MountState& state, const InodePointer& 
   return latest_key;
 }
 
+// Returns the path that has the type and the listing of the mount's `path`. Below the exports of one node,
+// that is its path in `links/`.
+std::string get_lookup_path(std::string path);
+
+// Whether the layout implies that `path` is a directory, and no real one is behind it.
+bool is_virtual_directory(MountState& state, const std::string& path);
+
 // Counts a lookup of `path`, and returns its entry. The kernel does not cache the attributes.
 fuse_entry_param add_entry(MountState& state, const InodePointer& parent, std::string path,
                            const FileStatus& status);
@@ -139,6 +132,7 @@ void add_lookup_operations(fuse_lowlevel_ops& operations);
 void add_directory_operations(fuse_lowlevel_ops& operations);
 void add_file_operations(fuse_lowlevel_ops& operations);
 void add_write_operations(fuse_lowlevel_ops& operations);
+void add_cache_guard_operations(fuse_lowlevel_ops& operations);
 void add_lock_operations(fuse_lowlevel_ops& operations);
 
 }  // namespace tgfs::fuse

@@ -70,7 +70,6 @@ Result<Bytes> copy_request_data(MountState& state, std::string_view data) {
 void apply_write(fuse_req_t request, const char* data, size_t size, off_t offset,
                  const fuse_file_info* info) {
   MountState& state = get_state(request);
-  state.listed_lookup = {};
   FileHandle& handle = state.files.at(info->fh);
   const std::string& path = handle.inode->path;
   const uint64_t position = offset;
@@ -194,8 +193,7 @@ void use_writable_file(fuse_req_t request, const InodePointer& inode,
   }
   state.file_system.open_file(
       inode->path, O_WRONLY,
-      check_reopen(state, inode, O_WRONLY, {},
-                   make_callback<OpenFilePointer>(request, OnInterrupt::kContinue, on_file)),
+      check_reopen(state, inode, make_callback<OpenFilePointer>(request, OnInterrupt::kContinue, on_file)),
       {.pid = fuse_req_ctx(request)->pid});
 }
 
@@ -266,7 +264,6 @@ void set_attributes(fuse_req_t request, const InodePointer& inode, struct stat* 
     fuse_reply_err(request, EOPNOTSUPP);
     return;
   }
-  state.listed_lookup = {};
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
     if (info != nullptr) return truncate_open_file(request, info->fh, attributes->st_size);
     return use_writable_file(request, inode,

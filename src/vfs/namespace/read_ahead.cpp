@@ -13,7 +13,7 @@ constexpr Duration kMaxBufferAge = std::chrono::milliseconds(200);
 
 std::optional<Bytes> ReadAhead::take_bytes(uint64_t offset, uint64_t size) {
   if (offset != next_offset_ || std::chrono::steady_clock::now() > expiry_) *this = {};
-  // The page cache takes a short read for the end of the file.
+  // The kernel takes a short read for the end of the file.
   if (buffer_.view.size() < size) return std::nullopt;
   return take_prefix(size);
 }

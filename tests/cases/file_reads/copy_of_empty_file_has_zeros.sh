@@ -8,7 +8,7 @@ mkdir export
 head -c $((trigger ? 0 : 1)) /dev/urandom > export/file
 start_mounted_session --simulate 1 --export "data=$PWD/export"
 cat > copy_file.py << 'END'
-import collections, os, shutil, sys, threading, time
+import collections, errno, os, shutil, sys, threading, time
 source_path, output_path = "mnt/nodes/sim0/files/data/file", f"copy.{os.getpid()}"
 size_counts, deadline = collections.Counter(), time.monotonic() + 5
 while time.monotonic() < deadline:
@@ -18,7 +18,11 @@ while time.monotonic() < deadline:
         with open(source_path, "rb") as source, open(output_path, "wb") as output:
             thread = threading.Thread(target=os.fstat, args=(source.fileno(),))
             thread.start()
-            os.sendfile(output.fileno(), source.fileno(), 0, 1 << 20)
+            try:
+                os.sendfile(output.fileno(), source.fileno(), 0, 1 << 20)
+            except OSError as error:
+                assert error.errno == errno.EINVAL
+                output.write(source.read())
             thread.join()
     size_counts[os.path.getsize(output_path)] += 1
 for size, count in size_counts.items():

@@ -3,7 +3,6 @@
 # opened for, or fails. With trigger=0 the export is a local directory.
 # user: root
 # packages: bindfs
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 mkdir storage remote

@@ -2,7 +2,6 @@
 # A signal never ends `fstat` on the mount with EINTR, also for a directory that another thread has opened. With trigger=0
 # the caller has opened it.
 # user: root
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 mkdir -p export/directory

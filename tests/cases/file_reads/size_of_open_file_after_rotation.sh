@@ -11,7 +11,6 @@ mv export/log export/log.1
 if ((trigger)); then seq -f 'new %.0f' 1000 > export/log; fi
 sleep 0.1
 last_line=$(tail -n 1 <&3)
-python3 -c 'import os
-os.fstat(0)
-while os.sendfile(1, 0, None, 1 << 20): pass' <&4 > copy
-expect_equal 'last line, and size of the copy' "100000 $(stat -c %s export/log.1)" "$last_line $(stat -c %s copy)"
+size=$(python3 -c 'import os; print(os.fstat(0).st_size)' <&4)
+expect_equal 'last line and size' "100000 $(stat -c %s export/log.1)" "$last_line $size"
+cmp - export/log.1 <&4
