@@ -204,6 +204,7 @@ for (const query of ["1", "66", "HALO", "no such function", "rank 1", "0-2", "pm
   observations[`tree ${query}`] = readTree();
   observations[`summary ${query}`] = document.querySelector("#search-summary").textContent;
 }
+observations.diagnosis = document.querySelector("#diagnosis").innerText;
 observations.problems = document.querySelector("#problems").textContent;
 document.querySelector("summary").click();
 observations.collapsed = readTree();
@@ -245,6 +246,21 @@ def test_html_page_tells_unanswered_ranks_from_absent_ones(start_jobs, tmp_path)
     assert re.match(r"no stack from 5,7,[\d,]{,40}…: ", observations["problems"])
     assert observations["summary 5"] == observations["problems"]
     assert observations["summary 128"].startswith("The report has no such rank")
+
+
+def test_html_page_shows_the_remarks_of_a_stall(start_jobs, tmp_path):
+    cluster = start_jobs(make_job())
+    report = cluster.run_json("stacks", "-n", 2, "--interval", "1ms", "--format", "json")
+    report["diagnosis"] |= {
+        "verdict": "stalled",
+        "other_activity": [{"members": "0-2", "text": "<b>heartbeat"}],
+        "unobserved": [{"members": "1", "text": "a timer"}],
+    }
+    (tmp_path / "report.json").write_text(json.dumps(report))
+    page = cluster.run("stacks", "--load", tmp_path / "report.json", "--format", "html").stdout
+    lines = [line for line in observe_page(page, tmp_path)["diagnosis"].splitlines() if line]
+    assert lines[0].startswith("stalled, after 2 samples")
+    assert lines[-4:] == ["Other activity", "0-2 <b>heartbeat", "Not observed", "1 a timer"]
 
 
 def test_html_page_searches_and_collapses_in_chromium(start_jobs, tmp_path):

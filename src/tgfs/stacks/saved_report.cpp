@@ -1,5 +1,7 @@
 #include "tgfs/stacks/saved_report.h"
 
+#include <sstream>
+
 #include "base/common/file_descriptor.h"
 #include "base/common/text.h"
 #include "base/sets/name_set.h"
@@ -105,9 +107,14 @@ Report parse_saved_report(Json document) {
 }  // namespace
 
 Result<Report> load_report(const std::string& path) try {
-  const auto text = read_file(path);
+  auto text = read_file(path);
   if (!text) return forward_error(text);
-  Json document = Json::parse(*text);
+  // `tgfs watch` appends its reports to a stream, and the last one is current.
+  std::istringstream stream(std::move(*text));
+  Json document;
+  do {
+    stream >> document;
+  } while (!(stream >> std::ws).eof());
   if (const uint64_t version = document.value("version", 1); version > kStallReportVersion) {
     return make_error(ENOTSUP, "{}: the report has version {}, and this tgfs reads versions up to {}", path,
                       version, kStallReportVersion);

@@ -82,8 +82,9 @@ class Watcher {
       const Result<WindowSample> sample = monitor.take_sample();
       const int code = sample ? 0 : sample.error().code;
       // Ranks are ambiguous while they run a subcommand. One unreadable step leaves the others watched.
-      if (!sample && code != ENOENT && code != EHOSTUNREACH && code != ENOTUNIQ && !target_.has_all_steps())
-        return forward_error(sample);
+      const bool is_transient =
+          code == ENOENT || code == EHOSTUNREACH || code == ETIMEDOUT || code == ENOTUNIQ;
+      if (!sample && !is_transient && !target_.has_all_steps()) return forward_error(sample);
       // The membership of a group is fixed, whereas a listed job can get further ranks.
       may_have_ranks |= code != ENOENT || !options_.group;
       if (!tracker_.add_sample(time, job, sample.value_or(WindowSample()))) monitor.close_window();

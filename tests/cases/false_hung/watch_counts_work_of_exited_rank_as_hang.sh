@@ -22,5 +22,5 @@ start_session
 start_job 2 ./program
 (wait_until has_files 1 output; sleep 5; : > answer) &
 sleep 0.5
-run_tgfs watch job --after 10s
+run_tgfs watch job --after 10s --exit-on stalled
 expect_status 0

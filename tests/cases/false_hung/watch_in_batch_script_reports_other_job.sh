@@ -31,5 +31,5 @@ job_id=$(submit_job --nodelist n1 --output job.log job.sh)
 get_job_state() { squeue --noheader --states all --jobs "$job_id" --format %T; }
 wait_until eval '[[ $(get_job_state) =~ COMPLETED|CANCELLED ]]'
 run_command cat job.log
-reject_output 'failed for the temporary session'
+reject_output 'failed for the temporary session|saved the report'
 expect_equal 'state of the healthy job' COMPLETED "$(get_job_state)"

@@ -1,6 +1,6 @@
 #!/bin/bash
 # Rank 0's wrapper starts its program 1 s late, which then computes while rank 1 waits for its result. `tgfs watch`
-# does not report a hang with status 4, and exits with status 0 at the job's end.
+# does not report a stall, and exits with status 0 at the job's end.
 # With trigger=0 rank 0 starts before the watch.
 . "$CASE_COMMON"
 trigger=1
@@ -17,5 +17,5 @@ start_session
 start_torch_rank 1 2 bash -c 'python3 train.py; true'
 start_torch_rank 0 2 bash -c "sleep $trigger; python3 train.py; true"
 sleep 0.3
-run_tgfs watch --after 5s
+run_tgfs watch --after 5s --exit-on stalled
 expect_status 0

@@ -1,7 +1,7 @@
 #!/bin/bash
 # Rank 0 is a shell script that runs one short program after another, while rank 1 waits for its result. The program
-# that was rank 0 at the first sample exits, and its successors compute. `tgfs watch` does not report a hang
-# with status 4, and exits with status 0 at the job's end.
+# that was rank 0 at the first sample exits, and its successors compute. `tgfs watch` does not report a stall,
+# and exits with status 0 at the job's end.
 # With trigger=0 one run of the program does all the work.
 . "$CASE_COMMON"
 trigger=1
@@ -26,5 +26,5 @@ start_session
 start_rank 0 2 bash run_stages.sh "${durations[@]}"
 start_rank 1 2 ./solver
 sleep 0.2
-run_tgfs watch --after 4s
+run_tgfs watch --after 4s --exit-on stalled
 expect_status 0

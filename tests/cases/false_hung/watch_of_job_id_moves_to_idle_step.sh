@@ -1,6 +1,6 @@
 #!/bin/bash
 # `tgfs watch JOB_ID` watches a healthy Slurm job that runs mpirun. The user opens an idle shell in it with `srun --overlap`.
-# The command does not report a hang. trigger=0 omits the shell.
+# The command does not report a stall. trigger=0 omits the shell.
 # user: root
 # packages: openmpi-bin procps slurm-client slurmctld slurmd
 . "$CASE_COMMON"
@@ -18,7 +18,7 @@ END
 job_id=$(submit_job --nodelist n1 --ntasks 2 --wrap 'mpirun.openmpi -n 2 ./solver')
 wait_until test -e started
 start_session --slurm-job "$job_id" --network 127.0.0.0/8
-"${as_user[@]}" tgfs watch "$job_id" --after 1s &
+"${as_user[@]}" tgfs watch "$job_id" --after 1s --exit-on stalled &
 watch_pid=$!
 get_switch_count() { grep "^voluntary" "/proc/$1/status" | cut -f2; }
 wait_until eval '(($(get_switch_count $watch_pid) > 40))'  # It has taken several samples.

@@ -2,9 +2,9 @@
 # A report that `tgfs watch` calls saved can be loaded, also if `--output` is the file of its standard output.
 . "$CASE_COMMON"
 trigger=1
-start_job 1 sleep 600
+compile_c program <<< 'long mutex[8]; int main(void) { for (;;) pthread_mutex_lock(mutex); }'
+start_job 1 ./program
 wait_until_idle
-kill -STOP "${rank_pids[0]}"
 start_session
 path=report.json stream_path=report.txt
 ((!trigger)) || path=/dev/fd/1 stream_path=report.json

@@ -2,9 +2,9 @@
 # `tgfs watch --output /dev/fd/N N>> FILE` keeps the earlier content of FILE.
 . "$CASE_COMMON"
 trigger=1
-start_job 1 sleep 600
+compile_c program <<< 'long mutex[8]; int main(void) { for (;;) pthread_mutex_lock(mutex); }'
+start_job 1 ./program
 wait_until_idle
-kill -STOP "${rank_pids[0]}"
 start_session
 echo 'earlier report' > reports
 descriptor=2

@@ -5,7 +5,7 @@
 trigger=1
 mkdir dev
 mknod -m 666 dev/null c 1 3
-compile_c program -g <<< 'int main(void) { for (;;) pause(); }'
+compile_c program -g <<< 'long mutex[8]; int main(void) { for (;;) pthread_mutex_lock(mutex); }'
 start_session
 start_job 2 ./program
 if ((trigger)); then output_path=dev/null; else output_path=report.json; fi

@@ -2,7 +2,7 @@
 # `tgfs watch --output LINK` saves the report in the link's target.
 . "$CASE_COMMON"
 trigger=1
-compile_c solver <<< 'int main(void) { for (;;) pause(); }'
+compile_c solver <<< 'long mutex[8]; int main(void) { for (;;) pthread_mutex_lock(mutex); }'
 start_job 2 ./solver
 mkdir storage
 echo '{"job": "earlier"}' > storage/report.json

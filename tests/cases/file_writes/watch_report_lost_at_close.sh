@@ -37,7 +37,7 @@ mkdir -m 777 storage remote
 echo '{"job": "previous"}' > storage/report.json
 ./file_server -f -s -o allow_other remote < storage &
 wait_until mountpoint -q remote
-compile_c program -g <<< 'int main(void) { for (;;) pause(); }'
+compile_c program -g <<< 'long mutex[8]; int main(void) { for (;;) pthread_mutex_lock(mutex); }'
 start_session
 start_job 2 ./program
 run_tgfs watch --after 2s --output remote/report.json

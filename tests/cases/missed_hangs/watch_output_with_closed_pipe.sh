@@ -2,9 +2,9 @@
 # `tgfs watch` prints the report and exits with status 4 for a hung job, also if the reader of `--output` has exited.
 . "$CASE_COMMON"
 trigger=1
-start_job 1 sleep 600
+compile_c program <<< 'long mutex[8]; int main(void) { for (;;) pthread_mutex_lock(mutex); }'
+start_job 1 ./program
 wait_until_idle
-kill -STOP "${rank_pids[0]}"
 start_session
 reader='cat > report.json'
 ((!trigger)) || reader=true

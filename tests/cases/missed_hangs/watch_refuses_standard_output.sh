@@ -3,9 +3,9 @@
 # that it cannot write. With trigger=0 the path is /dev/fd/1.
 . "$CASE_COMMON"
 trigger=1
-start_job 1 sleep 600
+compile_c program <<< 'long mutex[8]; int main(void) { for (;;) pthread_mutex_lock(mutex); }'
+start_job 1 ./program
 wait_until_idle
-kill -STOP "${rank_pids[0]}"
 start_session
 paths=(/dev/fd/1)
 ((!trigger)) || paths=(/dev/stdout /dev/null)

@@ -1,0 +1,41 @@
+# `tgfs watch`: two state machines, and all steps of a Slurm job
+
+## Problem
+
+In 45240b1, `watch` was one function of 150 lines with ten flags. Its decisions could be tested only by scripts, of which 22 started
+a Slurm cluster, and each fix added a flag. Four of its cases still failed:
+
+- It judged the step with the most ranks. If that was an idle server, the manual's line cancelled a healthy job. The defense was a guess: if an
+  "unconnected" command could end the wait, it looked at the other steps for 3 s. That missed a slow step, short steps and a serial command.
+- With a Slurm job's ID, it took the end of a step for the end of the job.
+
+## Design
+
+`StallTracker` decides when to sample, report and exit, and `EndDetector` whether a job without a responding rank has ended. Neither does I/O or reads a
+clock. `WatchTarget` says which jobs are watched. Two tables and 3,000 random timelines test the machines in 0.3 s.
+
+A Slurm job is the target, and its steps combine as ranks do: one that works makes the whole progress.
+
+| When does a hung step give status 4? | |
+| --- | --- |
+| Always | Rejected. The proof is about one step, and the user cancels all: one deadlocked member of an ensemble would end the others. |
+| If all steps are hung | Rejected. An idle server or shell is only `stalled`, so it would hide every hang. |
+| If it is the largest | Rejected. That was the guess behind the three failures. |
+| If the others are stalled or hung | Chosen. Beside a busy monitor step there is no status 4, but the hang is reported, and naming the step restores it. |
+
+These options were compared by their results on the table's scenarios, by reasoning; only the last was built.
+
+A proof that follows a reported stall must last for `--after` again, because the natural response to the report is to attach a debugger. That stops a rank,
+and can close the graph.
+
+## What changed on the way
+
+- The first version kept one evidence file open for a whole stall. Evidence is cumulative, so one early event then kept a real deadlock `stalled` for ever.
+  Each `--after` of a stall now has a new file. This also replaced the second, overlapping observer of 45240b1.
+- The node timeout first counted while Slurm had suspended the job, so the first round after the resumption would have ended the watch. It counts only while the job runs.
+- A stall and a later hang put two reports into `--output /dev/stdout`, which `--load` refused. It now shows the last.
+
+## The report's version
+
+A reader of version 2 shows an unknown verdict as `undetermined`. So a `stalled` report has version 3, which that reader refuses, and every other report keeps
+version 2.
