@@ -19,6 +19,7 @@ struct tgfs_file {
   bool is_complete = true;
   bool has_written = false;
   bool has_unsent_write = false;
+  bool has_idempotent_writes = false;  // A canceled one leaves the file usable, with its pinned logs.
   bool has_canceled_write = false;
   bool has_deferred_work = false;  // The close applies O_TRUNC, O_CREAT or an unterminated `select` line.
   tgfs::ReceiveBuffer content;     // Of tgfs_read_all.

@@ -1,4 +1,5 @@
 // The C library's calls on files.
+#include "base/common/parsing.h"
 #include "client/c_api.h"
 
 namespace protocol = tgfs::client_protocol;
@@ -15,6 +16,10 @@ namespace {
 tl::unexpected<tgfs::Error> make_canceled_write_error() {
   return tgfs::make_error(ENOTCONN,
                           "a write of this file has timed out without a report; open the file again");
+}
+
+bool is_follow_path(std::string_view path) {
+  return tgfs::consume_prefix(path, "nodes/") && path.substr(path.find('/') + 1).starts_with("follow/");
 }
 
 // Returns the number of bytes received.
@@ -45,6 +50,7 @@ tgfs_file* tgfs_open(tgfs_session* session, const char* path, int flags) {
     if (!id) return forward_error(id);
     auto* file = new tgfs_file{session->connection, *id, timeout,
                                text.starts_with("groups/") && text.ends_with("/select")};
+    file->has_idempotent_writes = is_follow_path(text);
     file->is_read_only = (flags & O_ACCMODE) == O_RDONLY;
     file->has_deferred_work = !file->is_select_file && !text.ends_with("/ctl") && !file->is_read_only &&
                               (flags & (O_TRUNC | O_CREAT)) != 0;
@@ -88,8 +94,9 @@ ssize_t tgfs_write(tgfs_file* file, const void* data, size_t size, uint64_t offs
     file->has_unsent_write = !reply;
     file->has_written = true;
     file->has_deferred_work = file->is_select_file && bytes.find('\n') == std::string_view::npos;
-    file->has_canceled_write = !reply && file->connection->is_cancellation(reply.error());
-    if (!reply && (file->connection->is_closed() || file->has_canceled_write) &&
+    const bool is_canceled = !reply && file->connection->is_cancellation(reply.error());
+    file->has_canceled_write = is_canceled && !file->has_idempotent_writes;
+    if (!reply && (file->connection->is_closed() || is_canceled) &&
         (reply.error().code == ECONNRESET || reply.error().code == ETIMEDOUT)) {
       file->is_complete = false;
       return tgfs::make_error(reply.error().code, "{}; the outcome of the write is unknown for every member",

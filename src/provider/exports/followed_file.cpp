@@ -1,6 +1,6 @@
 // A file of `follow/`: a cursor into a growing log, which advances only when the reader acknowledges a batch.
 // A read may be repeated by the overlay and its reply may be lost, so a read alone never consumes a line.
-// docs/files.md describes the protocol.
+// docs/follow.md describes the protocol.
 #include <optional>
 
 #include "base/common/lines.h"
@@ -51,7 +51,8 @@ class FollowedFile final : public ExportedEntry {
 
   Result<Bytes> read(const ByteRange& range, Blocking blocking) override {
     LogReader reader(blocking);
-    const Status pinned = log_.pin_successor(blocking);
+    const Status pinned =
+        range.cursor_mode == CursorMode::kSnapshot ? Status() : log_.pin_successor(blocking);
     if (!pinned && pinned.error().code == EWOULDBLOCK) return forward_error(pinned);
     if (!log_.has_started()) {
       const Status status = saved_position_

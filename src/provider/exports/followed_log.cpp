@@ -7,7 +7,6 @@
 
 #include "base/common/digest.h"
 #include "provider/entry/basic_entries.h"
-#include "provider/exports/log_writers.h"
 
 namespace tgfs {
 namespace {
@@ -15,7 +14,8 @@ namespace {
 // Each takes a descriptor.
 constexpr size_t kMaxSuccessorCount = 1024;
 constexpr size_t kMaxRotatedFileCount = 8;
-// How long a rotated file without new lines stays open. A removed one holds disk space.
+// How long a rotated file without new lines stays open, unless it has a writer. A removed one holds disk
+// space.
 constexpr Duration kRotatedFileTimeout = std::chrono::minutes(10);
 constexpr Duration kRemovedFileTimeout = std::chrono::minutes(1);
 
@@ -49,39 +49,34 @@ InodePointer find_sibling(const Location& location, const std::function<bool(con
   return nullptr;
 }
 
-// Whether `name` is `log_name` with a separator and a number at its end, or before its extension.
-bool is_rotated_name(std::string_view name, std::string_view log_name) {
-  const auto has_number_at = [&](size_t index) {
-    return name.starts_with(log_name.substr(0, index)) && name.size() > index + 1 &&
-           std::isdigit(static_cast<unsigned char>(name[index + 1])) != 0;
-  };
-  if (has_number_at(log_name.size())) return true;
-  // Without the separator, rank10.log would be a rotated rank.log.
-  const size_t index = log_name.rfind('.');
-  return index != std::string_view::npos && has_number_at(index) &&
-         (name[index] == '.' || name[index] == '-') &&
-         name.find(log_name.substr(index), index + 1) != std::string_view::npos;
+// As find_writers, but a file that has grown beyond the unfinished line at `end` counts as having one.
+Writers find_later_writers(const LogCursor& end, uint64_t unfinished_size, Blocking blocking) {
+  const Writers writers = find_writers(*end.inode, blocking);
+  if (writers != Writers::kNone) return writers;
+  const Result<struct stat> status = end.inode->read_status(blocking);
+  return status && std::cmp_equal(status->st_size, end.offset + unfinished_size) ? writers : Writers::kSome;
 }
 
-// Adds a newline to the unfinished line of `lines` if the file's writers have closed it.
-Status end_abandoned_line(FollowedLog::RotatedFile& file, LogLines& lines, Blocking blocking) {
-  if (file.writer_link.empty() || lines.get_whole_size() > 0) return {};
-  if (lines.text.empty() || is_writer_link(file.writer_link, *file.cursor.inode)) return {};
-  if (blocking == Blocking::kForbidden) return make_would_block_error();
-  file.writer_link = find_writer_link(*file.cursor.inode).value_or(file.writer_link);
-  if (is_writer_link(file.writer_link, *file.cursor.inode)) return {};
-  // The writer may have flushed its buffer between the read and its close.
+// Returns whether `lines` are the last that `file` is read for. Ends their unfinished line if so, or if no
+// process can finish it.
+bool finish_rotated_file(const FollowedLog::RotatedFile& file, LogLines& lines, bool is_evicted,
+                         Blocking blocking, std::set<std::string_view>& gaps) {
   const Result<struct stat> status = file.cursor.inode->read_status(blocking);
-  if (status && std::cmp_greater(status->st_size, lines.end.offset + lines.text.size())) return {};
-  lines.end_line();
-  return {};
+  const Duration timeout = status && status->st_nlink == 0 ? kRemovedFileTimeout : kRotatedFileTimeout;
+  const bool is_idle = lines.get_whole_size() == 0 && Clock::now() - file.last_use_time >= timeout;
+  const uint64_t unfinished_size = lines.text.size() - lines.get_whole_size();
+  if (lines.has_more || (!is_idle && !is_evicted && unfinished_size == 0)) return false;
+  const Writers writers = find_later_writers(lines.end, unfinished_size, blocking);
+  const bool is_last = is_evicted || (is_idle && writers != Writers::kSome);
+  if (is_last && writers != Writers::kNone) gaps.insert("released");
+  if (unfinished_size > 0 && (is_last || writers == Writers::kNone)) lines.end_line();
+  return is_last;
 }
 
 // Puts the new lines of the rotated files before those of `batch`. They are read last, so a writer that has
 // moved to the new file has all its earlier lines among them.
 Status add_rotated_lines(FollowedLog::Batch& batch, const FollowedLog::Position& start, uint64_t max_size,
                          LogReader& reader) {
-  const TimePoint now = Clock::now();
   std::vector<FollowedLog::RotatedFile> kept_files;
   std::string text;
   FollowedLog::Position rotated_end = start;  // After `text` alone.
@@ -93,17 +88,16 @@ Status add_rotated_lines(FollowedLog::Batch& batch, const FollowedLog::Position&
     const bool is_new = earlier == rotated_end.rotated_files.end();
     Result<LogLines> lines = is_new ? LogLines{.end = file.cursor} : reader.read_lines(file.cursor, max_size);
     if (!lines && !is_unreadable(lines.error())) return forward_error(lines);
-    if (!lines && lines.error().code == ENOTCONN) batch.end.gaps.insert("unreadable");
     // A rotated file with other content has been reused, for example for a copy of the log.
-    if (!lines || lines->is_truncated) continue;
-    if (Status ended = end_abandoned_line(file, *lines, reader.get_blocking()); !ended) return ended;
-    const Result<struct stat> status = file.cursor.inode->read_status(reader.get_blocking());
-    const Duration timeout = status && status->st_nlink == 0 ? kRemovedFileTimeout : kRotatedFileTimeout;
-    const bool is_last_read = (now - file.last_use_time >= timeout && lines->get_whole_size() == 0) ||
-                              later_file_count >= kMaxRotatedFileCount;
-    if (is_last_read && !lines->text.empty() && !lines->text.ends_with('\n')) lines->end_line();
+    if (!lines || lines->is_truncated) {
+      batch.end.gaps.insert(lines ? "truncation" : "unreadable");
+      continue;
+    }
+    const bool is_last =
+        !is_new && finish_rotated_file(file, *lines, later_file_count >= kMaxRotatedFileCount,
+                                       reader.get_blocking(), batch.end.gaps);
     const size_t size = lines->get_whole_size();
-    if (size > 0) file = {lines->end, now, file.writer_link};
+    if (size > 0) file = {lines->end, Clock::now()};
     const bool is_full = lines->has_more || batch.text.size() + text.size() + size > max_size + 1;
     if (!is_full || text.empty()) {
       text.append(lines->text, 0, size);
@@ -113,10 +107,8 @@ Status add_rotated_lines(FollowedLog::Batch& batch, const FollowedLog::Position&
       batch = {std::move(text), std::move(rotated_end), /*has_more=*/true};
       return {};
     }
-    if (now - file.last_use_time < timeout) kept_files.push_back(std::move(file));
+    if (!is_last) kept_files.push_back(std::move(file));
   }
-  kept_files.erase(kept_files.begin(),
-                   kept_files.end() - std::min<ssize_t>(std::ssize(kept_files), kMaxRotatedFileCount));
   batch.end.rotated_files = std::move(kept_files);
   batch.text.insert(0, text);
   return {};
@@ -126,10 +118,6 @@ Status add_rotated_lines(FollowedLog::Batch& batch, const FollowedLog::Position&
 
 uint64_t compute_checksum(const LogCursor& cursor) {
   return static_cast<uint32_t>(compute_digest(cursor.fingerprint).low);
-}
-
-FollowedLog::FollowedLog(const FileLookup& lookup) : lookup_(lookup) {
-  clock_gettime(CLOCK_REALTIME, &start_time_);
 }
 
 Status FollowedLog::start_at_range(const ByteRange& range, LogReader& reader) {
@@ -176,9 +164,8 @@ Result<LogCursor> FollowedLog::restore_cursor(const SavedPosition& saved, LogRea
     // At offset 0, no checksum reveals an unrelated file that has reused the number.
     const std::string& log_name = (*location)->name;
     const auto is_candidate = [&](const dirent& item) {
-      const std::string_view name = item.d_name;
       return item.d_ino == saved.inode_number &&
-             (saved.offset > 0 || name.starts_with(log_name) || is_rotated_name(name, log_name));
+             (saved.offset > 0 || std::string_view(item.d_name).starts_with(log_name));
     };
     inode = find_sibling(**location, is_candidate, is_saved_file);
   }
@@ -192,11 +179,8 @@ Result<LogCursor> FollowedLog::restore_cursor(const SavedPosition& saved, LogRea
 Status FollowedLog::start_at_position(const SavedPosition& saved,
                                       std::span<const SavedPosition> rotated_positions, LogReader& reader) {
   const InodePointer& named_inode = lookup_.target->inode;
-  match_time_ = {};  // It was that of `named_inode`.
   Position position;
-  if (saved.inode_number == 0) {
-    start_time_ = {};  // That of the earlier reader is unknown.
-  } else {
+  if (saved.inode_number != 0) {
     const Result<LogCursor> cursor = restore_cursor(saved, reader);
     if (!cursor) return forward_error(cursor);
     // The position stays saved while there is no log, whose file system may have yet to be mounted.
@@ -204,6 +188,7 @@ Status FollowedLog::start_at_position(const SavedPosition& saved,
     position.cursor = cursor->inode ? *cursor : LogCursor{named_inode};
     if (!cursor->inode) position.gaps.insert("restart");
   }
+  if (rotated_positions.size() > kMaxRotatedFileCount) position.gaps.insert("released");
   for (const SavedPosition& rotated :
        rotated_positions.first(std::min(rotated_positions.size(), kMaxRotatedFileCount))) {
     const Result<LogCursor> cursor = restore_cursor(rotated, reader);
@@ -213,11 +198,13 @@ Status FollowedLog::start_at_position(const SavedPosition& saved,
     } else if (is_same_file(cursor->inode, position.cursor.inode)) {
       position.cursor = *cursor;
     } else {
-      // A link that is no writer's makes the next read search for one. Another host's would not be found.
-      position.rotated_files.push_back({*cursor, Clock::now(), cursor->inode->is_shared() ? "" : "/proc"});
+      position.rotated_files.push_back({*cursor, Clock::now()});
     }
   }
-  if (named_inode && position.cursor.inode != named_inode) successors_.push_front(named_inode);
+  if (named_inode && !is_same_file(position.cursor.inode, named_inode)) {
+    successors_.push_front(named_inode);
+    position.gaps.insert("restart");
+  }
   std::erase_if(successors_, std::bind_front(is_same_file, position.cursor.inode));
   position_ = std::move(position);
   return {};
@@ -232,13 +219,25 @@ Result<LocationPointer> FollowedLog::resolve_path(Blocking blocking) const {
   return location;
 }
 
+// Each change of the path's file needs exactly one arrival. Those that were counted before the lookup of
+// `inode` are in `arrival_count_`.
+void FollowedLog::count_unseen_files(const InodePointer& inode) {
+  if (inode && !is_same_file(inode, named_inode_)) --arrival_count_;
+  if (inode) named_inode_ = inode;
+  const bool has_extra_arrival = arrival_count_ > 0;
+  if (arrival_count_ < 0) arrival_count_ += watch_.take_arrival_count();
+  if (!has_extra_arrival && arrival_count_ >= 0) return;
+  arrival_count_ = 0;
+  ++unseen_file_count_;
+}
+
 Status FollowedLog::pin_successor(Blocking blocking) {
-  if (snapshot_size_) return {};
-  timespec time{};
-  clock_gettime(CLOCK_REALTIME_COARSE, &time);
+  arrival_count_ += watch_.take_arrival_count();
   const Result<LocationPointer> location = resolve_path(blocking);
   if (!location) return is_absent(location.error()) ? Status() : forward_error(location);
   const InodePointer& inode = (*location)->inode;
+  count_unseen_files(successors_.size() < kMaxSuccessorCount ? inode : nullptr);
+  watch_.watch_location(**location);
   if (!inode || successors_.size() == kMaxSuccessorCount) return {};
   const auto is_known = std::bind_front(is_same_file, inode);
   const InodePointer& current_inode = position_ ? position_->cursor.inode : lookup_.target->inode;
@@ -246,7 +245,6 @@ Status FollowedLog::pin_successor(Blocking blocking) {
     if (std::ranges::none_of(successors_, is_known)) successors_.push_back(inode);
     return {};
   }
-  match_time_ = time;
   if (inode->get_status().st_dev != current_inode->get_status().st_dev ||
       inode->get_status().st_ino != current_inode->get_status().st_ino) {
     renumbered_inode_ = inode;
@@ -282,55 +280,8 @@ Result<InodePointer> FollowedLog::find_successor(LogReader& reader) const {
   return nullptr;
 }
 
-// Whether a file with a name such as LOG.1 is or has lines newer than the cursor's file, and was never
-// pinned.
-Result<bool> FollowedLog::has_unseen_rotation(Blocking blocking) const {
-  if (blocking == Blocking::kForbidden) return make_would_block_error();
-  const Result<LocationPointer> location = resolve_path(blocking);
-  const InodePointer& current_inode = position_->cursor.inode;
-  const Result<timespec> last_time =
-      current_inode
-          ? current_inode->read_status(blocking).map([](const struct stat& file) { return file.st_mtim; })
-          : start_time_;
-  if (!location || !last_time) return false;
-  const auto has_rotated_name = [&](const dirent& item) {
-    return is_rotated_name(item.d_name, (*location)->name);
-  };
-  const auto is_unseen = [&](const InodePointer& inode) {
-    const auto is_known = std::bind_front(is_same_file, inode);
-    return inode->get_status().st_size > 0 && !is_known(current_inode) &&
-           std::ranges::none_of(successors_, is_known) &&
-           std::ranges::none_of(position_->rotated_files, is_known,
-                                [](const RotatedFile& file) { return file.cursor.inode; });
-  };
-  const auto has_later_lines = [&](const InodePointer& inode) {
-    const timespec& time = inode->get_status().st_mtim;
-    return std::tie(time.tv_sec, time.tv_nsec) > std::tie(last_time->tv_sec, last_time->tv_nsec) &&
-           is_unseen(inode);
-  };
-  if (find_sibling(**location, has_rotated_name, has_later_lines)) return true;
-  // A writer may still append to the cursor's file. A later birth time proves nothing for LOG.2.gz.
-  const uint64_t birth_time = current_inode ? current_inode->get_birth_nanoseconds() : 0;
-  const auto has_uncompressed_name = [&](const dirent& item) {
-    const std::filesystem::path name = item.d_name;
-    return has_rotated_name(item) &&
-           (name.extension() == std::filesystem::path((*location)->name).extension() ||
-            (std::isdigit(static_cast<unsigned char>(name.native().back())) != 0 &&
-             name.extension() != ".bz2" && name.extension() != ".lz4"));
-  };
-  const auto is_later_file = [&](const InodePointer& inode) {
-    const uint64_t time = inode->get_birth_nanoseconds();
-    return time > birth_time && time >= count_nanoseconds(match_time_) && is_unseen(inode);
-  };
-  return birth_time != 0 && find_sibling(**location, has_uncompressed_name, is_later_file);
-}
-
-Status FollowedLog::move_to_successor(Position& position, const InodePointer& successor,
-                                      Blocking blocking) const {
+void FollowedLog::move_to_successor(Position& position, const InodePointer& successor) const {
   std::vector<RotatedFile>& files = position.rotated_files;
-  const Result<bool> has_gap = has_unseen_rotation(blocking);
-  if (!has_gap) return forward_error(has_gap);
-  if (*has_gap) position.gaps.insert("rotation");
   for (const InodePointer& inode : successors_) {
     // A file can get the path back.
     const auto known = std::ranges::find_if(files, std::bind_front(is_same_file, inode),
@@ -342,7 +293,6 @@ Status FollowedLog::move_to_successor(Position& position, const InodePointer& su
     }
     if (known == files.end()) files.push_back({{inode}, Clock::now()});
   }
-  return {};
 }
 
 Result<FollowedLog::Batch> FollowedLog::read_current_file(uint64_t max_size, LogReader& reader) const {
@@ -367,14 +317,13 @@ Result<FollowedLog::Batch> FollowedLog::read_current_file(uint64_t max_size, Log
   if (!status) batch.end.gaps.insert("unreadable");
   batch.has_more = true;
   if (batch.text.find('\n') != std::string::npos) return batch;
-  if (reader.get_blocking() == Blocking::kForbidden) return make_would_block_error();
   // A writer with a block buffer will finish its line in the old file.
-  const std::string writer_link = batch.text.empty() ? "" : find_writer_link(*cursor.inode).value_or("");
-  if (!writer_link.empty()) batch.text.clear();
+  if (!batch.text.empty() &&
+      find_later_writers(cursor, batch.text.size(), reader.get_blocking()) != Writers::kNone)
+    batch.text.clear();
   cursor.skip_bytes(batch.text);
-  if (cursor.inode) batch.end.rotated_files.push_back({cursor, Clock::now(), writer_link});
-  if (status = move_to_successor(batch.end, *successor, reader.get_blocking()); !status)
-    return forward_error(status);
+  if (cursor.inode) batch.end.rotated_files.push_back({cursor, Clock::now()});
+  move_to_successor(batch.end, *successor);
   if (!batch.text.empty()) {
     batch.text += '\n';
     return batch;
@@ -396,7 +345,11 @@ Result<FollowedLog::Batch> FollowedLog::read_batch(uint64_t max_size, LogReader&
   if (snapshot_size_) return read_snapshot(max_size, reader);
   Result<Batch> batch = read_current_file(max_size, reader);
   if (!batch) return batch;
-  return add_rotated_lines(*batch, *position_, max_size, reader).map([&] { return std::move(*batch); });
+  if (const Status status = add_rotated_lines(*batch, *position_, max_size, reader); !status)
+    return forward_error(status);
+  if (std::exchange(batch->end.unseen_file_count, unseen_file_count_) != unseen_file_count_)
+    batch->end.gaps.insert("rotation");
+  return batch;
 }
 
 }  // namespace tgfs

@@ -7,6 +7,7 @@
 
 #include "provider/exports/exported_entries.h"
 #include "provider/exports/log_cursor.h"
+#include "provider/exports/log_observation.h"
 
 namespace tgfs {
 
@@ -25,13 +26,13 @@ class FollowedLog {
   struct RotatedFile {
     LogCursor cursor;
     TimePoint last_use_time;
-    std::string writer_link;  // From find_writer_link, if the file had an unfinished line at its rotation.
   };
 
   struct Position {
     LogCursor cursor;
     std::vector<RotatedFile> rotated_files;  // The oldest is first.
     std::set<std::string_view> gaps;         // Why lines before this position may be missing.
+    uint64_t unseen_file_count = 0;          // As in FollowedLog, when its gap was last reported.
   };
 
   struct Batch {
@@ -40,7 +41,7 @@ class FollowedLog {
     bool has_more = false;
   };
 
-  explicit FollowedLog(const FileLookup& lookup);
+  explicit FollowedLog(const FileLookup& lookup) : lookup_(lookup), named_inode_(lookup.target->inode) {}
 
   // The calls below need a start.
   bool has_started() const { return position_.has_value(); }
@@ -63,17 +64,19 @@ class FollowedLog {
   Result<InodePointer> find_successor(LogReader& reader) const;
   Result<Batch> read_snapshot(uint64_t max_size, LogReader& reader) const;
   Result<Batch> read_current_file(uint64_t max_size, LogReader& reader) const;
-  Status move_to_successor(Position& position, const InodePointer& successor, Blocking blocking) const;
-  Result<bool> has_unseen_rotation(Blocking blocking) const;
+  void move_to_successor(Position& position, const InodePointer& successor) const;
+  void count_unseen_files(const InodePointer& inode);
 
   const FileLookup& lookup_;
   std::optional<Position> position_;
-  timespec start_time_{};                  // Files that were last modified before it predate the reader.
-  timespec match_time_{};                  // When the cursor's file was last seen to have the path.
   std::optional<uint64_t> snapshot_size_;  // For CursorMode::kSnapshot.
   std::deque<InodePointer> successors_;    // The files that have had the path after the cursor's, in order.
   // Replaces the cursor's inode, after a remount or a rotation by another host has changed its numbers.
   InodePointer renumbered_inode_;
+  NameWatch watch_;
+  InodePointer named_inode_;        // The latest file that a poll has found at the path.
+  int arrival_count_ = 0;           // Of the files that `watch_` has counted, and no poll has found yet.
+  uint64_t unseen_file_count_ = 0;  // Of the polls before which another file may have had the path.
 };
 
 }  // namespace tgfs

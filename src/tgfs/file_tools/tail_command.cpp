@@ -48,7 +48,7 @@ struct LogPosition {
 };
 using LogPositions = std::unordered_map<std::string, LogPosition>;
 
-// The first line of a batch. docs/files.md describes it.
+// The first line of a batch. docs/follow.md describes it.
 struct BatchHeader {
   uint64_t round = 0;
   bool has_more = false;
@@ -89,10 +89,11 @@ struct BatchHeader {
 
 std::string_view describe_gap(std::string_view gap) {
   if (gap == "truncation") return "the file was truncated";
-  if (gap == "rotation") return "the file may have been rotated twice between two polls";
+  if (gap == "rotation") return "another file may have had the name between two polls";
   if (gap == "start") return "the node server restarted before it had returned a line";
-  if (gap == "unreadable") return "an unreadable file was replaced";
-  return "the file was truncated or replaced while its node server was down";
+  if (gap == "unreadable") return "an earlier file with the name cannot be read";
+  if (gap == "released") return "a rotated file, which may still have a writer, is no longer followed";
+  return "the file was created, truncated or replaced while its node server was down";
 }
 
 // Follows the nodes of one open group.
@@ -106,10 +107,6 @@ class Follower {
     if (const Status status = discard_write_report(); !status) return forward_error(status);
     Result<GroupReport> report = read_report(file_);
     if (!report) return report;
-    if (member_sets_.empty()) {
-      for (const char* outcome : {"ok", "failed", "timed_out", "unknown", "omitted"})
-        member_sets_.push_back(report->get_members(outcome));
-    }
     // An omitted batch is not acknowledged, so the next read returns it again.
     const std::string omitted = report->get_members("omitted");
     std::erase_if(report->problems, [&](const Problem& problem) { return problem.members == omitted; });
@@ -132,17 +129,6 @@ class Follower {
 
   bool has_nodes() const { return released_nodes_.size() < member_count_; }
 
-  // Returns the folded names of the nodes that are not released.
-  std::string format_nodes() const {
-    std::vector<std::string> names;
-    for (const std::string& members : member_sets_) {
-      std::ranges::copy_if(client::expand_set(members).value_or(std::vector<std::string>()),
-                           std::back_inserter(names),
-                           [this](const std::string& name) { return !released_nodes_.contains(name); });
-    }
-    return fold_names(names);
-  }
-
   Result<std::string> format_new_lines(const GroupReport& report) {
     std::vector<ContentClass> batches = report.get_classes();
     for (ContentClass& batch : batches) {
@@ -159,7 +145,6 @@ class Follower {
     constexpr size_t kNodesPerWrite = 1024;
     std::vector<std::string> resumed_nodes;
     member_count_ = nodes.size();
-    member_sets_ = {fold_names(nodes)};
     while (!nodes.empty()) {
       std::string data = fmt::format("{}\n", ++round_);
       size_t node_count = 0;
@@ -264,8 +249,10 @@ class Follower {
   Status send_write(std::string_view data) {
     if (Status status = discard_write_report(); !status) return status;
     const Status status = file_.write(data);
-    has_write_report_ = status || (status.error().code == EIO && !file_.is_complete());
-    return has_write_report_ ? discard_write_report() : status;
+    const bool has_report = status || (status.error().code == EIO && !file_.is_complete());
+    // After a timeout the next read may return a report or the batches, which can be discarded too.
+    has_write_report_ = has_report || status.error().code == ETIMEDOUT;
+    return has_report ? discard_write_report() : status;
   }
 
   Status discard_write_report() {
@@ -291,7 +278,6 @@ class Follower {
   bool has_more_ = false;
   bool has_write_report_ = false;  // That has yet to be read.
   uint64_t member_count_ = UINT64_MAX;
-  std::vector<std::string> member_sets_;  // A partition of the members.
   std::string absent_nodes_;
   std::map<std::string, std::vector<std::string>> names_by_gap_;
   std::set<std::string> released_nodes_;
@@ -300,10 +286,17 @@ class Follower {
   std::map<uint64_t, std::vector<std::string>> received_names_by_round_;
 };
 
-// Gives `members` a new group. A node that this open misses stays with `follower`, whose next poll tries
-// again.
-Status reopen_nodes(client::Session& session, const std::string& path, const std::string& members,
-                    Follower& follower, std::list<Follower>& followers, LogPositions& positions) {
+// A restarted node server has left its group, so it gets a new one. A node that this open misses stays with
+// `follower`, whose next poll tries again.
+Status reopen_restarted_nodes(client::Session& session, const std::string& path, const GroupReport& report,
+                              Follower& follower, std::list<Follower>& followers, LogPositions& positions) {
+  // The node's file system has the same error for a file that another host has removed.
+  const auto problem = std::ranges::find_if(report.problems, [](const Problem& candidate) {
+    return candidate.error_name == "ESTALE" &&
+           candidate.message.find(std::strerror(ESTALE)) == std::string::npos;
+  });
+  if (problem == report.problems.end()) return {};
+  const std::string& members = problem->members;
   std::string suffix = path.substr(path.find(':'));
   // The quorum applies to the first open, which has all nodes.
   if (const size_t index = suffix.find(":quorum="); index < suffix.find('/'))
@@ -319,29 +312,6 @@ Status reopen_nodes(client::Session& session, const std::string& path, const std
   followers.push_back(std::move(successor));
   print_diagnostic(fold_names(*nodes) + ": following again");
   return {};
-}
-
-// A restarted node server has left its group.
-Status reopen_restarted_nodes(client::Session& session, const std::string& path, const GroupReport& report,
-                              Follower& follower, std::list<Follower>& followers, LogPositions& positions) {
-  // The node's file system has the same error for a file that another host has removed.
-  const auto problem = std::ranges::find_if(report.problems, [](const Problem& candidate) {
-    return candidate.error_name == "ESTALE" &&
-           candidate.message.find(std::strerror(ESTALE)) == std::string::npos;
-  });
-  if (problem == report.problems.end()) return {};
-  return reopen_nodes(session, path, problem->members, follower, followers, positions);
-}
-
-// The library refuses a file after a write that a paused front end did not answer.
-Status replace_unusable_group(client::Session& session, const std::string& path, Follower& follower,
-                              std::list<Follower>& followers, LogPositions& positions) {
-  return reopen_nodes(session, path, follower.format_nodes(), follower, followers, positions).map([&] {
-    if (!follower.has_nodes()) return;
-    follower.print_problems({.problems = {{.members = follower.format_nodes(),
-                                           .error_name = "ENOTCONN",
-                                           .message = "no answer to a new open; retrying"}}});
-  });
 }
 
 // Sleeps for `interval`. If the reader of the output has exited, ends the process as the next write would.
@@ -384,8 +354,6 @@ Result<ExitStatus> run_tail(client::Session& session, const TailArguments& argum
   bool is_first_read = true;
   const auto poll_follower = [&](Follower& follower) -> Status {
     Result<GroupReport> report = follower.read_batches();
-    if (!report && report.error().code == ENOTCONN && arguments.should_follow)
-      return replace_unusable_group(session, *path, follower, followers, positions);
     if (!report) return forward_error(report);
     Status status = follower.format_new_lines(*report).and_then([&](const std::string& lines) {
       return arguments.should_follow ? print_while_polling(lines, followers, arguments.interval)
@@ -397,9 +365,7 @@ Result<ExitStatus> run_tail(client::Session& session, const TailArguments& argum
     follower.print_problems(*report);
     is_complete &= report->problems.empty();
     if (!arguments.should_follow) return follower.has_more() ? follower.acknowledge_batches() : Status();
-    status = follower.acknowledge_batches();
-    if (!status && status.error().code == ENOTCONN) return {};  // The next read has the same error.
-    return status.and_then(
+    return follower.acknowledge_batches().and_then(
         [&] { return reopen_restarted_nodes(session, *path, *report, follower, followers, positions); });
   };
   for (bool was_refused = false;;) {

@@ -15,7 +15,7 @@ echo start > storage/one/log
 printf 'start\nrun two\n' > storage/two/log
 ln -s one export/latest
 start_session --simulate 1 --export "data=$PWD/export"
-tgfs tail -f --interval 100ms data/latest/log > lines 2>&1 &
+tgfs tail -f --interval 100ms data/latest/log > lines 2> diagnostics &
 wait_until grep -q start lines
 kill -STOP $!
 wait_until_idle
@@ -24,3 +24,4 @@ ln -sfn two export/latest
 kill -CONT $!
 wait_until grep -q 'run two' lines
 expect_equal 'lines' 'start,end of run one,start,run two' "$(cut -d' ' -f2- lines | paste -sd,)"
+expect_equal 'diagnostic' 'sim0: another file may have had the name between two polls; lines may be missing' "$(cut -d' ' -f2- diagnostics)"

@@ -1,7 +1,6 @@
 #!/bin/bash
 # `tgfs tail -f` prints the last lines of a log that is rotated and compressed while its output is blocked, also if the front end is then
 # paused for longer than the timeout. No node server restarts. With trigger=0 there is no pause.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 mkdir export

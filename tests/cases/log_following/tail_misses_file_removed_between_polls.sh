@@ -1,7 +1,6 @@
 #!/bin/bash
 # A log is rotated, and its successor is removed before the next poll of `tgfs tail -f`, which prints that file's line or
 # reports the gap. With trigger=0 the successor is renamed.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 mkdir export

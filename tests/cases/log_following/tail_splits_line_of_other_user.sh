@@ -2,7 +2,6 @@
 # Another user's process has written half a line at the rotation. `tgfs tail -f` prints the line whole. With trigger=0 the
 # session belongs to the writer's user.
 # user: root
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 ((!trigger)) || use_unprivileged_user
