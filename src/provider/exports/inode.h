@@ -42,8 +42,6 @@ class Inode {
   // The status when the file was pinned.
   const struct stat& get_status() const { return status_; }
   Result<struct stat> read_status(Blocking blocking) const;
-  // Since the epoch. 0 if the file system has no birth times.
-  uint64_t get_birth_nanoseconds() const { return birth_nanoseconds_; }
   bool is_local() const { return mount_kind_ == MountKind::kLocal; }
   bool is_shared() const { return may_be_shared(mount_kind_); }
   FileVersion make_version(const struct stat& status) const;
