@@ -26,14 +26,14 @@ Status AdminClient::remove_daemons(const std::string& names, Duration timeout) {
   return {};
 }
 
-Result<std::string> AdminClient::shut_down(bool should_resume, Duration timeout) {
+Result<ShutdownReport> AdminClient::shut_down(StopPolicy stop_policy, Duration timeout) {
   const TimePoint deadline = Clock::now() + timeout;
-  Result<std::string> unconfirmed_nodes =
-      connection_->send_request(client_protocol::ShutDownRequest{should_resume}, timeout);
-  if (!unconfirmed_nodes) return unconfirmed_nodes;
+  Result<ShutdownReport> report =
+      connection_->send_request(client_protocol::ShutDownRequest{stop_policy}, timeout);
+  if (!report) return report;
   const Status status = connection_->wait_until_closed(deadline - Clock::now());
   if (!status) return forward_error(status);
-  return unconfirmed_nodes;
+  return report;
 }
 
 }  // namespace tgfs

@@ -9,6 +9,7 @@
 
 #include "base/common/daemon_info.h"
 #include "base/common/error.h"
+#include "base/common/stop_policy.h"
 #include "base/common/time.h"
 
 namespace tgfs {
@@ -29,9 +30,8 @@ class AdminClient {
   Result<Counters> get_counters(Duration timeout = kDefaultTimeout);
   // Takes the daemons of the set `names` off the roster.
   Status remove_daemons(const std::string& names, Duration timeout = kDefaultTimeout);
-  // Ends the session, and waits until the front end has closed the connection. Returns the folded names of
-  // the nodes that did not confirm.
-  Result<std::string> shut_down(bool should_resume, Duration timeout = std::chrono::seconds(30));
+  // Ends the session, and waits until the front end has closed the connection.
+  Result<ShutdownReport> shut_down(StopPolicy stop_policy, Duration timeout = std::chrono::seconds(30));
 
  private:
   explicit AdminClient(std::shared_ptr<Connection> connection) : connection_(std::move(connection)) {}

@@ -2,6 +2,7 @@
 
 #include "base/common/isolated_fork.h"
 #include "provider/exports/temporary_name.h"
+#include "runtime/session/session_key.h"
 #include "tgfsd/runtime.h"
 
 namespace tgfs {
@@ -34,23 +35,40 @@ class JoiningDaemon {
     return config;
   }
 
-  [[noreturn]] void run(StateMachine& machine, const std::function<void()>& before_stop) {
+  [[noreturn]] void run(StateMachine& machine, const std::function<void(StopCause)>& before_stop) {
     join_timer_ = runtime_.get_loop().create_timer([this] { fail_to_join(); });
     join_timer_->set_expiry(runtime_.get_environment().get_time() + settings_.join_timeout);
-    exit_process(runtime_.run(machine, [&](StopCause) {
-      before_stop();
+    exit_process(runtime_.run(machine, [&](StopCause cause) {
+      before_stop(cause);
       runtime_.get_environment().request_exit({});
     }));
   }
 
  private:
   void handle_connect_result(const Status& result) {
-    if (!on_readiness_ || result) return;
+    if (result) return;
+    if (!on_readiness_) return result.error().code == EKEYREJECTED ? exit_if_key_was_replaced() : void();
     last_error_ = result.error();
     if (last_error_.code == EKEYREJECTED || last_error_.code == EPROTONOSUPPORT ||
         last_error_.code == EPROTO) {
       fail_to_join();
     }
+  }
+
+  // A peer without the key proves nothing. But a new key in the daemon's own file belongs to a new session,
+  // whose daemon may need this one's port.
+  void exit_if_key_was_replaced() {
+    if (settings_.key_file.empty() || std::exchange(is_checking_key_, true)) return;
+    const auto key = std::make_shared<Result<SessionKey>>();
+    runtime_.get_environment().run_blocking(
+        [key, path = settings_.key_file] { *key = load_key(path); },
+        [this, key] {
+          is_checking_key_ = false;
+          if (*key && **key != settings_.tls_context->get_key()) {
+            runtime_.get_environment().request_exit(
+                make_error(EKEYREJECTED, "{} has the key of another session", settings_.key_file));
+          }
+        });
   }
 
   void fail_to_join() {
@@ -77,6 +95,7 @@ class JoiningDaemon {
   ReadinessCallback on_readiness_;  // Null once called.
   DaemonRuntime runtime_;
   std::unique_ptr<Timer> join_timer_;
+  bool is_checking_key_ = false;
   Error last_error_{ETIMEDOUT, "no answer within --join-timeout; a firewall may block the port"};
 };
 
@@ -96,7 +115,7 @@ Result<NodeFiles> load_node_files(const DaemonOptions& options) {
 void run_relay(const DaemonSettings& settings, ReadinessCallback on_readiness) {
   JoiningDaemon daemon(settings, std::move(on_readiness));
   DaemonRuntime& runtime = daemon.get_runtime();
-  daemon.run(*create_relay(runtime.get_environment(), daemon.build_config()), [] {});
+  daemon.run(*create_relay(runtime.get_environment(), daemon.build_config()), [](StopCause) {});
 }
 
 void run_node_server(const DaemonSettings& settings, ProcessProvider& provider, const NodeFiles& files,
@@ -107,13 +126,15 @@ void run_node_server(const DaemonSettings& settings, ProcessProvider& provider, 
   DaemonRuntime& runtime = daemon.get_runtime();
   provider.prepare_first_request();
   start_orphan_removal();
-  const NodeConfig node_config = {
-      .root = build_node_root(settings.config.identity.name, provider, files.exports, files.views,
-                              settings.log_directory),
-      .resume_stopped_processes = [&provider] { provider.resume_stopped_processes(); },
-      .leave_processes_stopped = [&provider] { provider.leave_processes_stopped(); }};
+  const NodeConfig node_config = {.root = build_node_root(settings.config.identity.name, provider,
+                                                          files.exports, files.views, settings.log_directory),
+                                  .end_stops = std::bind_front(&ProcessProvider::end_stops, &provider)};
   daemon.run(*create_node_server(runtime.get_environment(), daemon.build_config(), node_config),
-             node_config.resume_stopped_processes);
+             [&](StopCause cause) {
+               std::ignore =
+                   provider.end_stops(cause == StopCause::kSessionDeleted ? StopPolicy::kResumeProven
+                                                                          : StopPolicy::kKeepHolders);
+             });
 }
 
 }  // namespace tgfs

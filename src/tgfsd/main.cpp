@@ -8,7 +8,6 @@
 #include "base/common/event_log.h"
 #include "base/common/isolated_fork.h"
 #include "provider/process/provider.h"
-#include "provider/process/stop_record.h"
 #include "tgfsd/anchored_start.h"
 #include "tgfsd/front_end_daemon.h"
 #include "tgfsd/joining_daemon.h"
@@ -37,8 +36,6 @@ void open_standard_streams() {
 // buffers after later ones.
 Status acquire_node_names(const DaemonSettings& settings, uint64_t replaced_incarnation) {
   const DaemonConfig& config = settings.config;
-  // A predecessor with the same tag leaves its stop record to this server. SIGTERM would resume its
-  // processes.
   if (const char* session_tag = std::getenv(process::kSessionTagVariable)) {
     const std::string lock_id = fmt::format("{} {}", session_tag, config.identity.name);
     if (Status status = acquire_node_name(lock_id, {SIGKILL}); !status) return status;
@@ -61,21 +58,23 @@ void acquire_daemon_locks(const DaemonSettings& settings, const DaemonIdentity& 
   if (!status) log_event("{}", status.error().message);
 }
 
-process::StopRecord open_stop_record(const DaemonConfig& config, uint64_t incarnation,
-                                     uint64_t replaced_incarnation) {
-  // A launched server's record outlives the front end's address, and `tgfs down` finds it.
+// Takes over the `stop`s of the predecessors, and returns the identity of this server's holders.
+StopHolder adopt_earlier_stops(const DaemonConfig& config, uint64_t incarnation,
+                               uint64_t replaced_incarnation) {
+  // A launched server's tag outlives the front end's address, and `tgfs down` finds it.
   const char* session_tag = std::getenv(process::kSessionTagVariable);
-  process::StopRecord record(
-      session_tag != nullptr ? session_tag : format_server_id(config.join_address, config.identity.name),
-      incarnation);
+  const uint64_t own_session = process::get_stop_session(
+      session_tag != nullptr ? session_tag : format_server_id(config.join_address, config.identity.name));
   // The predecessor may have been started in the other way, or have joined another address of the front end.
-  const auto previous = process::StopRecord::find_record(replaced_incarnation);
-  // Every cleanup finds the file of a launched predecessor.
-  if (previous && session_tag == nullptr) (record = *previous).set_incarnation(incarnation);
-  Status status = previous ? record.adopt_record(*previous) : Status();
-  if (status && session_tag == nullptr) status = acquire_daemon_lock(record.get_path());
+  // Every cleanup finds the session of a launched one.
+  const uint64_t previous_session = process::find_stop_session(replaced_incarnation).value_or(own_session);
+  const StopHolder identity{session_tag != nullptr ? own_session : previous_session, incarnation};
+  Status status = process::adopt_stops(previous_session, identity);
+  if (status && previous_session != own_session) status = process::adopt_stops(own_session, identity);
+  if (status && session_tag == nullptr)
+    status = acquire_daemon_lock(format_session_lock_id(identity.session));
   if (!status) log_event("{}", status.error().message);
-  return record;
+  return identity;
 }
 
 Status run_daemon(const DaemonOptions& options) {
@@ -95,11 +94,11 @@ Status run_daemon(const DaemonOptions& options) {
   if (options.mode == DaemonMode::kSimulation) return run_simulation(options, *settings, startup);
 
   // The admission follows authentication, so a wrong key ends no server, and it precedes the first request.
-  std::optional<process::StopRecord> stop_record;
+  std::optional<StopHolder> stop_identity;
   settings->on_admission = [&](const DaemonIdentity& identity, uint64_t replaced_incarnation) {
     acquire_daemon_locks(*settings, identity, replaced_incarnation);
-    if (identity.role == Role::kNode && !stop_record)
-      stop_record = open_stop_record(settings->config, identity.incarnation, replaced_incarnation);
+    if (identity.role == Role::kNode && !stop_identity)
+      stop_identity = adopt_earlier_stops(settings->config, identity.incarnation, replaced_incarnation);
   };
   const auto report_readiness = [&startup](const Result<std::string>& address) {
     address ? startup.report_ready(*address) : print_error(address.error().message);
@@ -113,7 +112,7 @@ Status run_daemon(const DaemonOptions& options) {
   const DaemonConfig& config = settings->config;
   const auto provider = create_real_process_provider(config.identity.name, options.slurm_job);
   run_node_server(*settings, *provider, *files, [&](const Result<std::string>& address) {
-    if (address && stop_record) provider->attach_stop_record(*stop_record);
+    if (address && stop_identity) provider->set_stop_identity(*stop_identity);
     report_readiness(address);
   });
 }

@@ -48,6 +48,8 @@ std::string format_incarnation_lock_id(uint64_t incarnation) {
   return fmt::format("incarnation {}", incarnation);
 }
 
+std::string format_session_lock_id(uint64_t stop_session) { return fmt::format("session {}", stop_session); }
+
 std::string format_server_id(std::string_view join_address, std::string_view name) {
   return fmt::format("{} {}", join_address, name);
 }

@@ -12,7 +12,9 @@
 namespace tgfs {
 
 std::string format_incarnation_lock_id(uint64_t incarnation);
-// Names the StopRecord of a node server that has no session tag.
+// Held by a node server that has no session tag, for its StopHolder::session.
+std::string format_session_lock_id(uint64_t stop_session);
+// Stands for the session tag of such a node server.
 std::string format_server_id(std::string_view join_address, std::string_view name);
 
 Status acquire_daemon_lock(std::string_view lock_id);

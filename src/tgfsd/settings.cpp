@@ -143,6 +143,8 @@ class SettingsLoader {
   Status create_tls_context() {
     const auto key = obtain_key();
     if (!key) return forward_error(key);
+    if (std::error_code error; !options_.key_file.empty() && options_.key_file != "-")
+      settings_.key_file = std::filesystem::absolute(options_.key_file, error);
     return TlsContext::create(*key).map([this](auto context) {
       if (is_front_end())
         context->set_grant_lookup(

@@ -21,6 +21,7 @@ struct DaemonSettings {
   WorkerPoolLimits worker_limits;
   uint64_t memory_budget_bytes = 0;  // 0 selects the default of the daemon's role.
   std::shared_ptr<const TlsContext> tls_context;
+  std::string key_file;                       // Absolute. Empty unless --key-file names a file.
   DaemonLog* log = nullptr;                   // Null in a simulation's supervisor.
   std::string log_directory;                  // Empty unless the log is in a directory of tgfs.
   std::optional<SessionDirectory> session;    // The daemon ends when this is deleted.

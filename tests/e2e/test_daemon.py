@@ -188,14 +188,18 @@ def test_restarted_front_end_keeps_its_address_and_daemons(session, start_daemon
 
 
 @pytest.mark.parametrize("cause", ["signal", "hangup", "deleted_session", "orphan_timeout"])
-def test_ending_node_resumes_stopped_processes(session, start_daemon, front_end, cause):
+def test_ending_node_ends_leases_and_keeps_stops(session, start_daemon, front_end, cause):
     node = start_daemon("node", "--name", "n1", *front_end.join_options, "--orphan-timeout", "5s")
     node.read_address()
     wait_until(lambda: session.get_daemons("node"), "the node's join")
     session.wait_until_healthy()
-    with run_target("sh", "-c", "echo; exec sleep 300") as target:
+    with (
+        run_target("sh", "-c", "echo; exec sleep 300") as target,
+        run_target("sh", "-c", "echo; exec sleep 300") as leased,
+    ):
         session.run("write", f"nodes/n1/proc/{target.pid}/ctl", stdin="stop\n")
-        wait_until(lambda: target.status() == psutil.STATUS_STOPPED, "the stop")
+        session.run("write", f"nodes/n1/proc/{leased.pid}/ctl", stdin="stop_for 1h\n")
+        assert target.status() == leased.status() == psutil.STATUS_STOPPED
         if cause == "deleted_session":
             shutil.rmtree(session.session_directory)
         elif cause == "hangup":
@@ -203,7 +207,9 @@ def test_ending_node_resumes_stopped_processes(session, start_daemon, front_end,
         else:
             (node if cause == "signal" else front_end).terminate()
         assert node.wait(TIMEOUT_S) == (1 if cause == "orphan_timeout" else 0)
-        assert target.status() != psutil.STATUS_STOPPED
+        assert leased.status() != psutil.STATUS_STOPPED
+        # Only the deletion of the directory ends the session.
+        assert (target.status() == psutil.STATUS_STOPPED) == (cause != "deleted_session")
 
 
 def test_replaced_node_applies_no_write_after_a_later_one(session, start_daemon, front_end):

@@ -83,13 +83,22 @@ Result<ControlCommand> parse_control_command(std::string_view data) {
     return make_error(EINVAL, "ctl takes one command a write, got several lines: {:?}", line);
   }
   const std::string_view verb = line.substr(0, line.find_first_of(kWhiteSpace));
-  const std::string_view argument = trim_text(line.substr(verb.size()));
+  std::string_view argument = trim_text(line.substr(verb.size()));
   const auto* syntax = std::ranges::find(kCommands, verb, &CommandSyntax::verb);
   if (syntax == kCommands.end()) {
     return make_error(EINVAL,
                       "unknown command {:?}: expected stop, resume, kill or signal NAME, stop_for DURATION, "
                       "renew DURATION or release, or for simulated processes mark TEXT or step",
                       verb);
+  }
+  std::string_view lease_name;
+  if (syntax->kind == Kind::kStopFor || syntax->kind == Kind::kRenew || syntax->kind == Kind::kRelease) {
+    const size_t duration_size =
+        syntax->kind == Kind::kRelease ? 0 : std::min(argument.find_first_of(kWhiteSpace), argument.size());
+    lease_name = trim_text(argument.substr(duration_size));
+    argument = argument.substr(0, duration_size);
+    if (lease_name.find_first_of(kWhiteSpace) != std::string_view::npos)
+      return make_error(EINVAL, "the name of a lease is one word, got {:?}", lease_name);
   }
   if (syntax->argument_name.empty() && !argument.empty()) {
     return make_error(EINVAL, "command '{}' takes no argument, got {:?}", verb, argument);
@@ -99,19 +108,15 @@ Result<ControlCommand> parse_control_command(std::string_view data) {
   }
   if (syntax->kind == Kind::kStopFor || syntax->kind == Kind::kRenew) {
     return parse_duration(argument).map([&](Duration duration) {
-      return ControlCommand{syntax->kind, 0, line, duration};
+      return ControlCommand{syntax->kind, 0, line, duration, lease_name};
     });
   }
-  if (syntax->kind != Kind::kSignal) return ControlCommand{syntax->kind, 0, line};
+  if (syntax->kind != Kind::kSignal) return ControlCommand{syntax->kind, 0, line, {}, lease_name};
   const std::optional<int> signal_number = parse_signal(argument);
   if (!signal_number) {
     return make_error(EINVAL, "unknown signal {:?}: expected a name such as TERM, USR1 or RTMIN+1", argument);
   }
   return ControlCommand{Kind::kSignal, *signal_number, line};
-}
-
-tl::unexpected<Error> make_no_lease_error() {
-  return make_error(ENOLCK, "the process is running: it was resumed, or its stop lease has expired");
 }
 
 }  // namespace tgfs

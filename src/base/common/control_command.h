@@ -13,15 +13,13 @@ struct ControlCommand {
   enum class Kind : uint8_t { kStop, kStopFor, kRenew, kRelease, kResume, kKill, kSignal, kMark, kStep };
 
   Kind kind = Kind::kStop;
-  int signal_number = 0;      // For kSignal.
-  std::string_view line;      // The command without surrounding white space; points into the parsed data.
-  Duration lease_duration{};  // For kStopFor and kRenew.
+  int signal_number = 0;        // For kSignal.
+  std::string_view line;        // The command without surrounding white space; points into the parsed data.
+  Duration lease_duration{};    // For kStopFor and kRenew.
+  std::string_view lease_name;  // Optional for those and kRelease.
 };
 
 // Parses one command. Returns EINVAL with the cause.
 Result<ControlCommand> parse_control_command(std::string_view data);
-
-// The error of `renew` and `release` for a process that is running.
-tl::unexpected<Error> make_no_lease_error();
 
 }  // namespace tgfs

@@ -1,47 +1,38 @@
-// The leases that `stop_for` has given on one process.
+// Who keeps one process stopped, and which lease a `renew` or `release` means.
 #pragma once
 
 #include <cstdint>
 #include <span>
 #include <vector>
 
+#include "base/common/error.h"
 #include "base/common/time.h"
 
 namespace tgfs {
 
-// The front end gives one to each descriptor or named group at its first `stop_for`, and sends it with
-// each later command.
+// Identifies a lease within its session. The front end gives one to each descriptor or named group at its
+// first `stop_for`, and sends it with each later command. The NAME of a command replaces it.
 using LeaseOwner = uint64_t;
 inline constexpr LeaseOwner kNoLeaseOwner = 0;
 
-// An owner changes only its own unexpired leases. kNoLeaseOwner changes those of owners that are not in
-// `open_owners`, or anyone's if there are none. Of several, that is the one which expires first, so that no
-// other client's stop gets shorter. kNoLeaseOwner renews the last one.
-class LeaseSet {
- public:
-  void add_lease(LeaseOwner owner, TimePoint expiry);
-  // Returns false if `owner` has no lease.
-  bool renew_lease(LeaseOwner owner, std::span<const LeaseOwner> open_owners, TimePoint expiry);
-  void release_lease(LeaseOwner owner, std::span<const LeaseOwner> open_owners);
-  // Of the last lease. In the past if there is none.
-  TimePoint get_expiry() const;
+// Returns the owner of the lease `name`, or `descriptor_owner` if `name` is empty.
+LeaseOwner get_lease_owner(std::string_view name, LeaseOwner descriptor_owner);
 
- private:
-  struct Lease {
-    // A command without an owner may have been meant for another lease than it changed. So the owner of that
-    // lease shares the others.
-    std::vector<LeaseOwner> owners;
-    TimePoint expiry;
-  };
+struct StopHolder {
+  uint64_t session = 0;
+  uint64_t server = 0;  // The incarnation of the node server that has recorded it.
+  LeaseOwner owner = kNoLeaseOwner;
+  TimePoint expiry = kNever;  // kNever for a `stop`.
 
-  void remove_expired_leases();
-  // Moves the leases that `owner` may change to the front, in the order of their expiry, and returns them.
-  std::span<Lease> select_leases(LeaseOwner owner, std::span<const LeaseOwner> open_owners);
-
-  std::vector<Lease> leases_;
+  bool is_lease() const { return expiry != kNever; }
+  auto operator<=>(const StopHolder&) const = default;
 };
 
-// The error of `renew` if only other owners have leases.
-tl::unexpected<Error> make_expired_lease_error();
+// Returns the lease of `caller.session` and `caller.owner` that expires first, or ENOLCK. A caller without an
+// owner gets the only unnamed lease whose owner is not in `open_owners`, and ENOTUNIQ if there are several.
+// `holders` has no expired lease.
+Result<std::vector<StopHolder>::iterator> find_lease(std::vector<StopHolder>& holders,
+                                                     const StopHolder& caller,
+                                                     std::span<const LeaseOwner> open_owners);
 
 }  // namespace tgfs

@@ -38,8 +38,7 @@ NodeResult unwrap_result(NodeId node, Result<NodeResult> result) {
 }  // namespace
 
 NodeServer::NodeServer(Environment& environment, DaemonConfig config, EntryPointer root,
-                       std::function<void()> resume_stopped_processes,
-                       std::function<void()> leave_processes_stopped)
+                       std::function<Result<std::vector<std::string>>(StopPolicy)> end_stops)
     : ChildDaemon(environment, std::move(config)),
       scheduler_(environment, [this] { update_wakeup(); }),
       resolver_(environment, [this] { update_wakeup(); }),
@@ -49,8 +48,7 @@ NodeServer::NodeServer(Environment& environment, DaemonConfig config, EntryPoint
               {environment, *this, queries_, get_config().budget,
                FilterJobs(environment, [this] { update_wakeup(); })},
               {get_config().identity.name, std::move(root), get_config().budget}, get_config().plugins),
-      resume_stopped_processes_(std::move(resume_stopped_processes)),
-      leave_processes_stopped_(std::move(leave_processes_stopped)) {}
+      end_stops_(std::move(end_stops)) {}
 
 void NodeServer::handle_request(LinkId link, Request& request, Operation& operation) {
   const OperationId id{operation.session.epoch, operation.number};
@@ -87,10 +85,8 @@ void NodeServer::handle_request(LinkId link, Request& request, Operation& operat
 }
 
 void NodeServer::start_operation(const OperationContext& context, OperationBody& body) {
-  if (const auto* shutdown = std::get_if<ShutdownOperation>(&body)) {
-    shut_down(shutdown->should_resume);
-    return finish_operation(context, {});
-  }
+  if (const auto* shutdown = std::get_if<ShutdownOperation>(&body))
+    return finish_operation(context, shut_down(shutdown->stop_policy));
   if (has_shut_down_) return finish_operation(context, make_error(ESHUTDOWN, "the session is ending"));
   if (std::holds_alternative<WriteOperation>(body)) {
     if (const Status status = write_record_.add_write(get_session(), context.epoch, context.number);
@@ -238,15 +234,16 @@ void NodeServer::reconcile_session() {
   });
 }
 
-void NodeServer::shut_down(bool should_resume) {
+Result<NodeResult> NodeServer::shut_down(StopPolicy stop_policy) {
   has_shut_down_ = true;
-  if (!should_resume) resume_stopped_processes_ = nullptr;
-  if (resume_stopped_processes_) resume_stopped_processes_();
-  if (!should_resume && leave_processes_stopped_) leave_processes_stopped_();
+  const auto paths = end_stops_ ? end_stops_(stop_policy) : std::vector<std::string>();
+  if (!paths) return forward_error(paths);
+  if (!paths->empty()) return make_error(kUnresolvedStopCode, "{}", fmt::join(*paths, "\n"));
+  return {};
 }
 
 void NodeServer::prepare_exit(const Exit* request) {
-  shut_down(request == nullptr || request->should_resume);
+  std::ignore = shut_down(request != nullptr ? request->stop_policy : StopPolicy::kKeepHolders);
 }
 
 }  // namespace tgfs

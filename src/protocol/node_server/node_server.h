@@ -15,7 +15,7 @@ namespace tgfs {
 class NodeServer final : public ChildDaemon, private NodeResultHandler {
  public:
   NodeServer(Environment& environment, DaemonConfig config, EntryPointer root,
-             std::function<void()> resume_stopped_processes, std::function<void()> leave_processes_stopped);
+             std::function<Result<std::vector<std::string>>(StopPolicy)> end_stops);
 
  private:
   // The epoch and the number of an operation.
@@ -50,7 +50,7 @@ class NodeServer final : public ChildDaemon, private NodeResultHandler {
   void reply_to_waiting_attempts(OperationId id);
   const LedgerEntry* find_entry(OperationId id) const;
   std::vector<QuerySource> list_parents(uint64_t operation_number) const;
-  void shut_down(bool should_resume);
+  Result<NodeResult> shut_down(StopPolicy stop_policy);
 
   std::map<OperationId, LedgerEntry> ledger_;
   WriteRecord write_record_;
@@ -60,8 +60,7 @@ class NodeServer final : public ChildDaemon, private NodeResultHandler {
   QueryResolver resolver_;
   QueryClient queries_;
   OperationRunner runner_;
-  std::function<void()> resume_stopped_processes_;
-  std::function<void()> leave_processes_stopped_;
+  std::function<Result<std::vector<std::string>>(StopPolicy)> end_stops_;
 };
 
 }  // namespace tgfs

@@ -132,7 +132,9 @@ void ChildDaemon::handle_link_closed(LinkId link, const Error& error) {
   if (link == join_link_) {
     join_link_ = kNoLink;
     join_failure_ = error.message;
-    if (!is_joining_through_relay_ && (error.code == EKEYREJECTED || error.code == EPROTONOSUPPORT))
+    // After the admission, such a peer is another session that has taken the port of a crashed front end.
+    if (!has_been_admitted_ && !is_joining_through_relay_ &&
+        (error.code == EKEYREJECTED || error.code == EPROTONOSUPPORT))
       exit_with_error(error);
   } else {
     if (link == front_end_link_)

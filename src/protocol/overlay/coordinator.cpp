@@ -267,12 +267,12 @@ void Coordinator::remove_daemons(const NameSet& names, std::function<void(Status
   schedule_plan(kJoinPlanDelayPerDaemon);
 }
 
-void Coordinator::send_exit(bool should_resume) {
+void Coordinator::send_exit(StopPolicy stop_policy) {
   // Daemons that have joined since the last plan end too.
   roster_.set_awaiting_lost_daemons(false);
   update_plan();
   is_exiting_ = true;
-  router_.get_peers().send_exit(should_resume);
+  router_.get_peers().send_exit(stop_policy);
 }
 
 void Coordinator::set_restart_operation_number(uint64_t number) { restart_operation_number_ = number; }

@@ -100,7 +100,7 @@ class Coordinator final : public StateMachine {
 
   void remove_daemons(const NameSet& names, std::function<void(Status)> on_done);
   // Ends every daemon that has a link, and refuses later joins.
-  void send_exit(bool should_resume);
+  void send_exit(StopPolicy stop_policy);
 
   TimePoint get_time() { return environment_.get_time(); }
   Duration get_max_round_trip_time() { return router_.get_peers().get_max_round_trip_time(); }

@@ -160,9 +160,9 @@ struct Reply {
 
 struct Exit {
   uint64_t incarnation = 0;
-  bool should_resume = true;
+  StopPolicy stop_policy = StopPolicy::kResumeProven;
 
-  TGFS_FIELDS(incarnation, should_resume)
+  TGFS_FIELDS(incarnation, stop_policy)
 };
 
 using Message = std::variant<Request, Reply, Heartbeat, HealthReport, Join, JoinReply, Exit, QueryRequest,

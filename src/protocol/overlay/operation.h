@@ -10,6 +10,7 @@
 #include "base/common/file_types.h"
 #include "base/common/memory_budget.h"
 #include "base/common/qualified_rank.h"
+#include "base/common/stop_policy.h"
 #include "base/selectors/options.h"
 #include "base/selectors/pruned_names.h"
 #include "base/sets/member_table.h"
@@ -238,9 +239,9 @@ struct ContentPart {
 
 // No state. The node refuses all later writes.
 struct ShutdownOperation {
-  bool should_resume = true;
+  StopPolicy stop_policy = StopPolicy::kResumeProven;
 
-  TGFS_FIELDS(should_resume)
+  TGFS_FIELDS(stop_policy)
 };
 
 // No state. Finds out whether nodes that the front end skips have recovered.

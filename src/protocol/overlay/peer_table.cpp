@@ -207,12 +207,12 @@ void PeerTable::send_heartbeat(Peer& peer) {
   peer.time_since_heartbeat = {};
 }
 
-void PeerTable::send_exit(bool should_resume) {
+void PeerTable::send_exit(StopPolicy stop_policy) {
   for (auto& [incarnation, peer] : peers_) {
     // A partition may have ended since the link last retransmitted.
     if (peer.link_fault != LinkFault::kNone || is_host_silent(peer)) disconnect_peer(peer);
     if (peer.link != kNoLink || peer.health != Health::kDown)
-      send_message(environment_, connect_peer(peer), Exit{incarnation, should_resume});
+      send_message(environment_, connect_peer(peer), Exit{incarnation, stop_policy});
   }
 }
 

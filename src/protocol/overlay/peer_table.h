@@ -98,7 +98,7 @@ class PeerTable {
   LinkId connect_peer(Peer& peer);
   // Returns how a message on the peer's current link names `route`. A node needs none.
   static std::optional<RouteReference> reference_route(Peer& peer, const RoutePointer& route);
-  void send_exit(bool should_resume);
+  void send_exit(StopPolicy stop_policy);
 
   // A faster failure detection, for a peer that an operation awaits. A probe is a heartbeat. The caller calls
   // `advance_probes` at each `interval`, and compares `probe_age` with each operation's own limit.

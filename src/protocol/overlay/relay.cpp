@@ -243,7 +243,7 @@ void Relay::handle_parent_loss() {
 }
 
 void Relay::prepare_exit(const Exit* request) {
-  if (request != nullptr) router_.get_peers().send_exit(request->should_resume);
+  if (request != nullptr) router_.get_peers().send_exit(request->stop_policy);
 }
 
 void Relay::run_timers() {

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/common/lines.h"
 #include "protocol/front_end/group_manager.h"
 #include "protocol/front_end/query_broker.h"
 #include "protocol/roles/roles.h"
@@ -71,13 +72,34 @@ class FrontEndMachine final : public FrontEnd {
   }
 
   void shut_down(bool should_resume, Callback<std::string> on_done) override {
+    end_session(should_resume ? StopPolicy::kResumeProven : StopPolicy::kLeaveStopped,
+                [on_done](const Result<ShutdownReport>& report) {
+                  on_done(report.map([](const ShutdownReport& value) { return value.unconfirmed_nodes; }));
+                });
+  }
+
+  void end_session(StopPolicy stop_policy, Callback<ShutdownReport> on_done) override {
     const RangeSet nodes = coordinator_.get_roster().get_nodes();
-    auto send_exit = [this, nodes, should_resume, on_done = std::move(on_done)](const Coverage& coverage) {
-      coordinator_.send_exit(should_resume);
-      on_done(coordinator_.get_roster().format_names(nodes - coverage.covered));
+    auto send_exit = [this, nodes, stop_policy, on_done = std::move(on_done)](const Coverage& coverage) {
+      coordinator_.send_exit(stop_policy);
+      RangeSet unconfirmed_nodes = nodes - coverage.covered;
+      RangeSet unresolved_nodes;
+      std::vector<std::string> paths;
+      for (const Failure& failure : coverage.failures) {
+        const bool is_unresolved = failure.error.code == kUnresolvedStopCode;
+        (is_unresolved ? unresolved_nodes : unconfirmed_nodes) |= failure.nodes;
+        if (!is_unresolved) continue;
+        for (const std::string_view path : split_fields(failure.error.message, '\n')) {
+          // Beyond kMaxDistinctFailureCount, a general message replaces the paths.
+          if (path.find('/') != std::string_view::npos) paths.emplace_back(path);
+        }
+      }
+      const Roster& roster = coordinator_.get_roster();
+      on_done(ShutdownReport{roster.format_names(unconfirmed_nodes), roster.format_names(unresolved_nodes),
+                             std::move(paths)});
     };
     coordinator_.start_exchange({.operation_number = coordinator_.begin_operation(),
-                                 .body = ShutdownOperation{should_resume},
+                                 .body = ShutdownOperation{stop_policy},
                                  .targets = nodes,
                                  .deadlines = coordinator_.compute_deadlines(kShutdownTimeout),
                                  .on_done = std::move(send_exit)});

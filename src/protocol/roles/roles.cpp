@@ -12,8 +12,7 @@ std::unique_ptr<StateMachine> create_relay(Environment& environment, DaemonConfi
 std::unique_ptr<StateMachine> create_node_server(Environment& environment, DaemonConfig config,
                                                  NodeConfig node_config) {
   return std::make_unique<NodeServer>(environment, std::move(config), std::move(node_config.root),
-                                      std::move(node_config.resume_stopped_processes),
-                                      std::move(node_config.leave_processes_stopped));
+                                      std::move(node_config.end_stops));
 }
 
 }  // namespace tgfs

@@ -12,7 +12,9 @@
 
 #include "base/common/daemon_info.h"
 #include "base/common/environment.h"
+#include "base/common/stop_policy.h"
 #include "protocol/front_end/group_service.h"
+#include "protocol/front_end/session_control.h"
 #include "protocol/overlay/daemon_config.h"
 #include "protocol/overlay/roster.h"
 #include "provider/entry/entry.h"
@@ -20,9 +22,8 @@
 namespace tgfs {
 
 struct NodeConfig {
-  EntryPointer root;  // This node's part of the global namespace: `nodes/NAME/`, `jobs/` and `views/`.
-  std::function<void()> resume_stopped_processes;
-  std::function<void()> leave_processes_stopped;  // Called instead at a shutdown without `should_resume`.
+  EntryPointer root;  // As ProcessProvider::end_stops. Optional.
+  std::function<Result<std::vector<std::string>>(StopPolicy)> end_stops;
 };
 
 struct FrontEndConfig {
@@ -42,7 +43,7 @@ struct FrontEndConfig {
   ParallelRunner run_tasks = run_serially;                  // For large results.
 };
 
-class FrontEnd : public StateMachine, public SessionService {
+class FrontEnd : public StateMachine, public SessionControl {
  public:
   virtual GroupService& get_group_service() = 0;
 };

@@ -13,6 +13,7 @@
 #include "base/common/error.h"
 #include "base/common/file_types.h"
 #include "base/common/qualified_rank.h"
+#include "base/common/stop_policy.h"
 #include "base/common/time.h"
 #include "base/selectors/pruned_names.h"
 
@@ -125,10 +126,8 @@ class ProcessProvider {
   virtual EntryPointer get_root() = 0;
   // Starts work that the first request would otherwise wait for. Waits 10 ms at most.
   virtual void prepare_first_request() {}
-  // Resumes every process that a `stop` through this provider left stopped. Does not block.
-  virtual void resume_stopped_processes() = 0;
-  // Ensures that no later provider resumes those processes.
-  virtual void leave_processes_stopped() {}
+  // Called at the exit of the node server. Returns ShutdownReport::unresolved_paths.
+  virtual Result<std::vector<std::string>> end_stops(StopPolicy /*policy*/) { return {}; }
 };
 
 // Returns the part of generated `content` that `range` selects.

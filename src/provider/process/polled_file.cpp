@@ -12,7 +12,6 @@ namespace {
 constexpr int64_t kMaxKeptFileCount = 1024;
 
 std::atomic<int64_t> kept_file_count = 0;
-std::atomic<int64_t> reserved_count = 0;
 
 struct Registry {
   std::mutex mutex;
@@ -44,11 +43,8 @@ FileDescriptor PolledFile::take_file() {
   return file;
 }
 
-void PolledFile::set_reserved_count(size_t count) { reserved_count = static_cast<int64_t>(count); }
-
 void PolledFile::keep_file(FileDescriptor file) {
-  const bool is_within_limit =
-      ++kept_file_count <= std::min(kMaxKeptFileCount, sysconf(_SC_OPEN_MAX) / 4 - reserved_count);
+  const bool is_within_limit = ++kept_file_count <= std::min(kMaxKeptFileCount, sysconf(_SC_OPEN_MAX) / 4);
   if (int previous = -1; is_within_limit && descriptor_.compare_exchange_strong(previous, file.get())) {
     file.release();
   } else {

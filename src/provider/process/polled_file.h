@@ -22,9 +22,6 @@ class PolledFile {
   // The same for as much as fits in `buffer`, without a mutex or an allocation. Returns the size, or -1 with
   // errno. Keeps the file open only after a call of read_content.
   ssize_t read_prefix(const char* path, int directory_descriptor, std::span<char> buffer);
-  // Takes `count` descriptors from that quarter. The files beyond the remainder are closed at their next
-  // read.
-  static void set_reserved_count(size_t count);
   // Closes the files of all objects, other than those that are being read.
   static void close_all_files();
 

@@ -142,13 +142,9 @@ class ProcessFile : public ProcessEntry {
     if (!continues_stop(request.data)) {
       if (Status status = check_rank(blocking, /*needs_new_scan=*/true); !status) return status;
     }
-    Status status = state_->command_retrier.run_command(state_->modules, continues_stop(request.data), [&] {
-      return state_->controller.apply_command(process_, request.data, request.lease_owner,
-                                              request.open_lease_owners);
+    return state_->command_retrier.run_command(state_->modules, continues_stop(request.data), [&] {
+      return state_->controller.apply_command(*process_, request, is_rank_ ? qualified_rank_.get() : nullptr);
     });
-    if (is_rank_ && (status || status.error().code == EINPROGRESS))
-      state_->controller.finish_rank_command(*process_, *qualified_rank_, request.data);
-    return status;
   }
 
  private:

@@ -20,7 +20,7 @@ struct ProviderState : std::enable_shared_from_this<ProviderState> {
 
   std::string node_name;
   ProcessScanner scanner;
-  ProcessController controller;
+  ProcessController controller{node_name};
   CommandRetrier command_retrier;
   CpuUsageTracker cpu_usage;
   ModuleCache modules;

@@ -133,7 +133,6 @@ void release_exited_processes(const std::weak_ptr<ProviderState>& weak_state) {
     const auto state = weak_state.lock();
     if (!state) return;
     state->modules.remove_exited_targets();
-    state->controller.remove_exited_processes();
     if (state->scanner.has_exited_rank()) std::ignore = state->scanner.scan_processes();
   }
 }
@@ -159,14 +158,10 @@ class ProcfsProvider : public RealProcessProvider {
     preparation.wait_for(kMaxPreparationDelay);
   }
 
-  void resume_stopped_processes() override {
-    PolledFile::close_all_files();  // A resume needs descriptors.
-    state_->controller.resume_stopped_processes();
+  Result<std::vector<std::string>> end_stops(StopPolicy policy) override {
+    return state_->controller.end_stops(policy);
   }
-  void leave_processes_stopped() override { state_->controller.leave_processes_stopped(); }
-  void attach_stop_record(StopRecord record) override {
-    state_->controller.attach_stop_record(std::move(record));
-  }
+  void set_stop_identity(const StopHolder& identity) override { state_->controller.set_identity(identity); }
 
  private:
   std::shared_ptr<ProviderState> state_;

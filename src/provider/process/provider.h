@@ -5,20 +5,19 @@
 #include <string>
 
 #include "provider/entry/entry.h"
-#include "provider/process/stop_record.h"
+#include "provider/process/stop_table.h"
 
 namespace tgfs {
 
 class RealProcessProvider : public ProcessProvider {
  public:
-  // Adopts the processes that a killed provider has left in `record`, and records later stops for the next
-  // one.
-  virtual void attach_stop_record(process::StopRecord record) = 0;
+  // Sets the session and the incarnation under which the stop table records later holders.
+  virtual void set_stop_identity(const StopHolder& identity) = 0;
 };
 
 // Presents the current user's processes as `proc/PID/` and `jobs/JOB/RANK/`. `node_name` appears in `status`.
 // A nonempty `slurm_job` leaves out the jobs that belong to another Slurm job.
-// Does no I/O and starts no thread. Entries may outlive the provider.
+// Starts no thread. Entries may outlive the provider.
 //
 // Reads use ptrace on the calling thread, so no other thread may wait for an unspecified child
 // (`waitpid(-1)`).

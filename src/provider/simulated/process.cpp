@@ -35,27 +35,24 @@ SimulatedProcess::SimulatedProcess(const JobContext& context, uint32_t rank, uin
 
 Status SimulatedProcess::apply_command(const ControlCommand& command, LeaseOwner owner,
                                        std::span<const LeaseOwner> open_owners) {
+  StopHolder holder{.owner = get_lease_owner(command.lease_name, owner)};
+  if (command.kind != ControlCommand::Kind::kStep) holder.expiry = Clock::now() + command.lease_duration;
   switch (command.kind) {
     case ControlCommand::Kind::kStep:
       ++step_count_;
       if (has_new_step_) has_new_step_ = true;
       return {};
-    case ControlCommand::Kind::kRenew:
-      if (!is_stopped()) return make_no_lease_error();
-      if ((history_->stop_expiry != kNever || owner != kNoLeaseOwner) &&
-          !history_->leases.renew_lease(owner, open_owners, Clock::now() + command.lease_duration))
-        return make_expired_lease_error();
-      extend_stop(Clock::now() + command.lease_duration);
-      break;
     case ControlCommand::Kind::kStopFor:
-      extend_stop(Clock::now() + command.lease_duration);
-      history_->leases.add_lease(owner, Clock::now() + command.lease_duration);
+      get_holders().push_back(holder);
       break;
-    case ControlCommand::Kind::kRelease:
-      if (!is_stopped()) return make_no_lease_error();
-      history_->leases.release_lease(owner, open_owners);
-      if (history_->stop_expiry != kNever) history_->stop_expiry = history_->leases.get_expiry();
+    case ControlCommand::Kind::kRenew:
+    case ControlCommand::Kind::kRelease: {
+      const auto lease = find_lease(get_holders(), holder, open_owners);
+      if (!lease) return forward_error(lease);
+      (*lease)->expiry = std::max((*lease)->expiry, holder.expiry);
+      if (command.kind == ControlCommand::Kind::kRelease) history_->holders.erase(*lease);
       break;
+    }
     case ControlCommand::Kind::kStop:
       apply_signal(SIGSTOP);
       break;
@@ -76,24 +73,25 @@ Status SimulatedProcess::apply_command(const ControlCommand& command, LeaseOwner
 }
 
 bool SimulatedProcess::is_stopped() const {
-  return state_ == State::kStopped && Clock::now() < history_->stop_expiry;
+  return history_ && std::ranges::any_of(history_->holders, [](const StopHolder& holder) {
+           return Clock::now() < holder.expiry;
+         });
 }
 
-void SimulatedProcess::extend_stop(TimePoint expiry) {
+std::vector<StopHolder>& SimulatedProcess::get_holders() {
   if (!history_) history_ = std::make_unique<History>();
-  if (!is_stopped()) history_->leases = {};
-  history_->stop_expiry = is_stopped() ? std::max(history_->stop_expiry, expiry) : expiry;
-  state_ = State::kStopped;
+  std::erase_if(history_->holders, [](const StopHolder& holder) { return holder.expiry <= Clock::now(); });
+  return history_->holders;
 }
 
 void SimulatedProcess::apply_signal(int signal_number) {
   switch (signal_number) {
     case SIGSTOP:
     case SIGTSTP:
-      extend_stop(kNever);
+      if (std::ranges::all_of(get_holders(), &StopHolder::is_lease)) history_->holders.emplace_back();
       break;
     case SIGCONT:
-      state_ = State::kRunning;
+      get_holders().clear();
       break;
     case SIGKILL:
     case SIGTERM:
@@ -107,11 +105,6 @@ void SimulatedProcess::apply_signal(int signal_number) {
     default:
       break;  // The process handles every other signal.
   }
-}
-
-void SimulatedProcess::resume_if_stopped() {
-  State expected = State::kStopped;
-  state_.compare_exchange_strong(expected, State::kRunning);
 }
 
 void SimulatedProcess::record_command(std::string_view line) {

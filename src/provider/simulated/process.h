@@ -32,7 +32,7 @@ struct JobContext {
   mutable std::mutex mutex;
 };
 
-// Only `has_exited` and `resume_if_stopped` may run concurrently with `apply_command`.
+// Only `has_exited` may run concurrently with `apply_command`.
 class SimulatedProcess {
  public:
   // `context` outlives the process.
@@ -46,7 +46,6 @@ class SimulatedProcess {
 
   Status apply_command(const ControlCommand& command, LeaseOwner owner,
                        std::span<const LeaseOwner> open_owners);
-  void resume_if_stopped();
 
   Bytes read_stack() const;
   Bytes read_stack_source() const;
@@ -64,28 +63,28 @@ class SimulatedProcess {
   uint64_t get_step_count() const { return step_count_; }
 
  private:
-  enum class State : uint8_t { kRunning, kStopped, kExited };
+  enum class State : uint8_t { kAlive, kExited };
 
   // The commands up to the last one that was not `step`.
   struct History {
     std::string lines;  // A line that is a number stands for so many `step` commands.
     uint64_t step_count = 0;
-    TimePoint stop_expiry = kNever;  // Of the last stop.
-    LeaseSet leases;                 // Unless `stop_expiry` is kNever.
+    std::vector<StopHolder> holders;
   };
 
   std::string format_evidence(std::string_view stack, std::optional<bool> has_stepped) const;
   void apply_signal(int signal_number);
   bool is_stopped() const;
   evidence::Wait get_wait() const;
-  void extend_stop(TimePoint expiry);
+  // Without the expired leases.
+  std::vector<StopHolder>& get_holders();
   void record_command(std::string_view line);
 
   const JobContext* context_;
   uint32_t rank_;
   uint32_t pid_;
   uint32_t delay_ms_;
-  std::atomic<State> state_ = State::kRunning;
+  std::atomic<State> state_ = State::kAlive;
   // Whether there was a step since the last read of `progress`. Empty before the first.
   mutable std::optional<bool> has_new_step_;
   uint64_t step_count_ = 0;

@@ -230,12 +230,6 @@ class SimulatedProvider final : public ProcessProvider {
 
   EntryPointer get_root() override { return root_; }
 
-  void resume_stopped_processes() override {
-    for (const auto& job : jobs_) {
-      for (ProcessDirectory& directory : job->processes) directory.get_process().resume_if_stopped();
-    }
-  }
-
  private:
   std::vector<std::shared_ptr<LocalJob>> jobs_;
   EntryPointer root_;

@@ -10,6 +10,7 @@
 #include "base/common/daemon_info.h"
 #include "base/common/file_types.h"
 #include "base/common/job_survey.h"
+#include "base/common/stop_policy.h"
 
 namespace tgfs::client_protocol {
 
@@ -121,12 +122,11 @@ struct RemoveDaemonsRequest {
   using Reply = EmptyReply;
 };
 
-// Returns the nodes that did not confirm.
 struct ShutDownRequest {
-  bool should_resume = true;
-  TGFS_FIELDS(should_resume)
+  StopPolicy stop_policy = StopPolicy::kResumeProven;
+  TGFS_FIELDS(stop_policy)
 
-  using Reply = std::string;
+  using Reply = ShutdownReport;
 };
 
 // The remaining requests are the calls of GroupService with these names.

@@ -6,6 +6,7 @@
 
 #include "base/common/lines.h"
 #include "provider/process/capture/trace_refusal.h"
+#include "provider/process/stop_table.h"
 #include "runtime/anchor/protocol.h"
 #include "runtime/session/job_signals.h"
 #include "tgfs/command/command.h"
@@ -109,15 +110,15 @@ Status start_daemons(AgentRequest request) {
 
 Status stop_daemons(const AgentRequest& request) {
   continue_session_processes(get_host_tag(request));
-  const Status ended =
-      request.stop_policy == StopPolicy::kHandOver
-          ? end_session_processes(get_host_tag(request))
-          : end_session_on_host(get_host_tag(request), request.stop_policy == StopPolicy::kResume);
-  // The record of a node server that was restarted by hand.
-  if (request.stop_policy != StopPolicy::kHandOver)
-    discard_stop_record(format_server_id(request.join_address, request.host),
-                        request.stop_policy == StopPolicy::kResume);
-  print_report({.host = request.host, .error = ended ? "" : ended.error().message, .was_reached = true});
+  HostReport report{.host = request.host, .was_reached = true};
+  // The second is a node server that was restarted by hand.
+  for (const Status& status :
+       {end_session_on_host(get_host_tag(request), request.stop_policy, report.unresolved_paths),
+        end_remaining_stops(process::get_stop_session(format_server_id(request.join_address, request.host)),
+                            request.stop_policy, report.unresolved_paths)}) {
+    if (!status) report.error = status.error().message;
+  }
+  print_report(report);
   return launch_with_ssh(request, print_report);
 }
 
@@ -155,8 +156,8 @@ Status run_slurm_task(AgentRequest request, const KeyPair& key_pair) {
   request.timeout = deadline - Clock::now();
   Status started = run_request(request);
   // Slurm kills a task's descendants when the task exits.
-  if (wait_for_children_or_job_end())
-    return end_session_on_host(get_host_tag(request), /*should_resume=*/true);
+  if (std::vector<std::string> unresolved_paths; wait_for_children_or_job_end())
+    return end_session_on_host(get_host_tag(request), StopPolicy::kResumeProven, unresolved_paths);
   return started;
 }
 

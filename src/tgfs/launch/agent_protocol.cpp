@@ -95,6 +95,4 @@ std::string explain_launcher_output(const std::string& output, const RemoteSetti
   return output;
 }
 
-bool is_remote_program_error(const std::string& error) { return error.ends_with("--remote-tgfs"); }
-
 }  // namespace tgfs

@@ -13,18 +13,12 @@
 #include <string>
 #include <vector>
 
+#include "base/common/stop_policy.h"
 #include "runtime/transport/key_grant.h"
 #include "tgfs/launch/host_list.h"
 #include "tgfs/launch/launch_plan.h"
 
 namespace tgfs {
-
-// What becomes of the processes that the ended daemons left stopped.
-enum class StopPolicy : uint8_t {
-  kLeaveStopped,
-  kResume,
-  kHandOver,  // The next node server takes them over.
-};
 
 struct AgentRequest {
   bool should_stop = false;                            // Ends the session's daemons instead of starting them.
@@ -55,8 +49,9 @@ struct HostReport {
   bool has_relay = false;
   std::string warning;
   std::string host_id;  // Equal for two names of one host. Empty unless a node server started.
+  std::vector<std::string> unresolved_paths;  // As in ShutdownReport.
 
-  TGFS_FIELDS(host, error, was_reached, has_relay, warning, host_id)
+  TGFS_FIELDS(host, error, was_reached, has_relay, warning, host_id, unresolved_paths)
 };
 
 // An agent prints this line while it waits for its delegated hosts.
@@ -85,8 +80,5 @@ std::optional<std::vector<std::string>> parse_relays(const std::string& line);
 
 // Adds the remedy to a known message of ssh, srun or the remote shell.
 std::string explain_launcher_output(const std::string& output, const RemoteSettings& remote);
-
-// Whether the HostReport::error `error` says that `tgfs_path` is missing or has another version.
-bool is_remote_program_error(const std::string& error);
 
 }  // namespace tgfs

@@ -15,7 +15,7 @@ namespace {
 
 // Returns the daemons that were not reached.
 Result<std::vector<DaemonIdentity>> run_exit_sender(std::span<const DaemonIdentity> daemons,
-                                                    const SessionKey& key, bool should_resume,
+                                                    const SessionKey& key, StopPolicy stop_policy,
                                                     Duration timeout) {
   const auto tls_context = TlsContext::create(key);
   if (!tls_context) return forward_error(tls_context);
@@ -23,7 +23,7 @@ Result<std::vector<DaemonIdentity>> run_exit_sender(std::span<const DaemonIdenti
   const auto environment = create_tls_environment(
       *loop, **tls_context, {.listen_address = SocketAddress::parse("127.0.0.1").value()});
   if (!environment) return forward_error(environment);
-  ExitSender sender(**environment, daemons, should_resume, timeout);
+  ExitSender sender(**environment, daemons, stop_policy, timeout);
   (*environment)->start(sender, [&](const Status& /*status*/) { loop->stop(); });
   loop->run();
   return sender.get_unreached_daemons();
@@ -32,10 +32,10 @@ Result<std::vector<DaemonIdentity>> run_exit_sender(std::span<const DaemonIdenti
 }  // namespace
 
 Result<std::vector<DaemonIdentity>> deliver_exits(std::vector<DaemonIdentity> daemons, const SessionKey& key,
-                                                  bool should_resume, Duration timeout) {
+                                                  StopPolicy stop_policy, Duration timeout) {
   // Relays come first, because each also ends its subtree.
   std::ranges::stable_sort(daemons, {}, &DaemonIdentity::role);
-  auto unreached = run_exit_sender(daemons, key, should_resume, kExitStallTimeout);
+  auto unreached = run_exit_sender(daemons, key, stop_policy, kExitStallTimeout);
   if (!unreached || unreached->empty()) return unreached;
   const Result<pid_t> pid = fork_child({.has_own_session = true});
   if (!pid) return forward_error(pid);
@@ -44,7 +44,7 @@ Result<std::vector<DaemonIdentity>> deliver_exits(std::vector<DaemonIdentity> da
     std::signal(SIGTERM, SIG_DFL);
     closefrom(0);
     std::ignore = chdir("/");
-    _exit(run_exit_sender(*unreached, key, should_resume, timeout) ? EXIT_SUCCESS : EXIT_FAILURE);
+    _exit(run_exit_sender(*unreached, key, stop_policy, timeout) ? EXIT_SUCCESS : EXIT_FAILURE);
   }
   std::vector<std::string> names;
   std::ranges::transform(*unreached, std::back_inserter(names), &DaemonIdentity::name);

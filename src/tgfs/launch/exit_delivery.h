@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/common/daemon_info.h"
+#include "base/common/stop_policy.h"
 #include "base/common/time.h"
 #include "runtime/session/session_key.h"
 
@@ -14,6 +15,6 @@ namespace tgfs {
 // Tells each of `daemons` to exit. If some neither do so nor refuse the connection within a second of the
 // others, names them and leaves a process behind that keeps trying for `timeout`. Returns those.
 Result<std::vector<DaemonIdentity>> deliver_exits(std::vector<DaemonIdentity> daemons, const SessionKey& key,
-                                                  bool should_resume, Duration timeout);
+                                                  StopPolicy stop_policy, Duration timeout);
 
 }  // namespace tgfs

@@ -14,11 +14,11 @@ inline constexpr Duration kExitStallTimeout = std::chrono::seconds(1);
 
 class ExitSender final : public StateMachine {
  public:
-  ExitSender(Environment& environment, std::span<const DaemonIdentity> daemons, bool should_resume,
+  ExitSender(Environment& environment, std::span<const DaemonIdentity> daemons, StopPolicy stop_policy,
              Duration timeout)
       : environment_(environment),
         queue_(daemons.begin(), daemons.end()),
-        should_resume_(should_resume),
+        stop_policy_(stop_policy),
         deadline_(environment.get_time() + timeout) {}
 
   void handle_message(LinkId /*link*/, std::string_view /*message*/) override {}
@@ -50,7 +50,7 @@ class ExitSender final : public StateMachine {
   void send_exits() {
     for (; !queue_.empty() && daemons_by_link_.size() < kMaxLinkCount; queue_.pop_front()) {
       const LinkId link = environment_.open_link(queue_.front().address);
-      send_message(environment_, link, Exit{queue_.front().incarnation, should_resume_});
+      send_message(environment_, link, Exit{queue_.front().incarnation, stop_policy_});
       daemons_by_link_[link] = std::move(queue_.front());
     }
     if (daemons_by_link_.empty()) environment_.request_exit({});
@@ -59,7 +59,7 @@ class ExitSender final : public StateMachine {
   Environment& environment_;
   std::deque<DaemonIdentity> queue_;
   std::map<LinkId, DaemonIdentity> daemons_by_link_;
-  bool should_resume_;
+  StopPolicy stop_policy_;
   TimePoint deadline_;
 };
 

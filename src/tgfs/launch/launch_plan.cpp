@@ -45,12 +45,16 @@ std::vector<std::string_view> find_changed_options(const LaunchPlan& saved, cons
 }
 
 bool has_saved_roster(const SessionDirectory& session) {
-  return !session.load_state(SavedState::kRoster).value_or("").empty() && !has_incompatible_roster(session);
+  return !session.load_state(SavedState::kRoster).value_or("").empty();
 }
 
-bool has_incompatible_roster(const SessionDirectory& session) {
+Status check_same_release(const SessionDirectory& session) {
   const std::string roster = session.load_state(SavedState::kRoster).value_or("");
-  return roster.starts_with(kRosterFormatName) && !roster.starts_with(kRosterFormatHeader);
+  if (!roster.starts_with(kRosterFormatName) || roster.starts_with(kRosterFormatHeader)) return {};
+  return make_error(EPROTO,
+                    "another release of tgfs has started the session in {}; end it with that release's `tgfs "
+                    "down`, or resume its processes, end its daemons and delete the directory",
+                    session.get_path());
 }
 
 DaemonOptions make_daemon_options(const LaunchPlan& plan, DaemonMode mode) {

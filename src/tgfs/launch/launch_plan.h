@@ -90,8 +90,8 @@ std::vector<std::string_view> find_changed_options(const LaunchPlan& saved, cons
 
 // Whether a front end ran here and did not end its session, and a new one can take its daemons back.
 bool has_saved_roster(const SessionDirectory& session);
-// Whether the roster is that of a release with another format.
-bool has_incompatible_roster(const SessionDirectory& session);
+// Returns EPROTO if the saved roster has the format of another release.
+Status check_same_release(const SessionDirectory& session);
 
 // Returns the options that a daemon in `mode` has on any host.
 DaemonOptions make_daemon_options(const LaunchPlan& plan, DaemonMode mode);

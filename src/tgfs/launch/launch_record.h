@@ -1,5 +1,5 @@
-// The circumstances of a launch that later commands cannot derive from its plan. A session that an earlier
-// release or `tgfsd` has started has none.
+// The circumstances of a launch that later commands cannot derive from its plan. A session that `tgfsd` has
+// started has none.
 #pragma once
 
 #include <string>
@@ -15,7 +15,7 @@ struct LaunchRecord {
   std::string slurm_start_time;      // As SlurmJob::start_time.
   std::vector<std::string> aliases;  // The hosts that `up` has taken out of the plan.
   std::string agent_tag;             // As AgentRequest::session_tag.
-  // The node servers of a lost roster, or of an earlier release, may have stopped processes on these.
+  // The node servers of a lost roster may have stopped processes on these.
   std::vector<std::string> inherited_hosts;
   bool has_remote_tgfs_option = false;
 

@@ -116,9 +116,9 @@ Duration load_launch_timeout(const SessionDirectory& session) {
                             std::chrono::seconds(parse_unsigned<uint32_t>(text).value_or(0)));
 }
 
-Result<MessagesByName> stop_tagged_daemons(const SessionDirectory& session, const LaunchPlan& plan,
-                                           const std::string& tag, HostList hosts, StopPolicy stop_policy,
-                                           bool has_unconfirmed_node) {
+Result<RemoteStop> stop_tagged_daemons(const SessionDirectory& session, const LaunchPlan& plan,
+                                       const std::string& tag, HostList hosts, StopPolicy stop_policy,
+                                       bool has_unconfirmed_node) {
   AgentRequest request{.should_stop = true,
                        .stop_policy = stop_policy,
                        .session_tag = tag,
@@ -127,25 +127,17 @@ Result<MessagesByName> stop_tagged_daemons(const SessionDirectory& session, cons
                        .fan_out = plan.fan_out,
                        .timeout = has_unconfirmed_node ? load_launch_timeout(session) : kStopTimeout,
                        .delegated_hosts = std::move(hosts)};
-  MessagesByName errors;
+  RemoteStop outcome;
+  MessagesByName& errors = outcome.errors;
   for (const std::string& host : request.delegated_hosts) errors[host] = "no report";
-  const ReportHandler on_report = [&](const HostReport& report) {
-    errors[report.host] = report.error;
-    if (report.was_reached && report.error.empty()) errors.erase(report.host);
-  };
-  Status status = run_agents(session, plan.kind, request, on_report);
-  // After an upgrade, the saved path has the previous release or none. This release finds its daemons too.
-  if (status && request.remote.tgfs_path != get_tgfs_path()) {
-    request.remote.tgfs_path = get_tgfs_path();
-    std::erase_if(request.delegated_hosts, [&](const std::string& host) {
-      return !errors.contains(host) || !is_remote_program_error(errors[host]);
-    });
-    status = run_agents(session, plan.kind, request, [&](HostReport report) {
-      if (!report.error.empty()) report.error = errors[report.host];
-      on_report(report);
-    });
-  }
-  return status.map([&] { return errors; });
+  return run_agents(session, plan.kind, request,
+                    [&](const HostReport& report) {
+                      errors[report.host] = report.error;
+                      if (report.was_reached && report.error.empty()) errors.erase(report.host);
+                      if (!report.unresolved_paths.empty())
+                        outcome.unresolved_paths[report.host] = report.unresolved_paths;
+                    })
+      .map([&] { return outcome; });
 }
 
 }  // namespace
@@ -181,26 +173,27 @@ Result<RemoteStart> start_remote_daemons(const SessionDirectory& session, const 
   return RemoteStart{outcome->errors, find_aliases(plan.hosts, outcome->host_ids)};
 }
 
-Result<MessagesByName> stop_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan,
-                                           HostList hosts, StopPolicy stop_policy,
-                                           bool has_unconfirmed_node) {
+Result<RemoteStop> stop_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan,
+                                       HostList hosts, StopPolicy stop_policy, bool has_unconfirmed_node) {
   const std::string tag = get_agent_tag(session);
-  Result<MessagesByName> errors =
+  Result<RemoteStop> outcome =
       stop_tagged_daemons(session, plan, tag, hosts, stop_policy, has_unconfirmed_node);
   const std::string saved_tag = load_launch_record(session).agent_tag;
-  if (!errors || saved_tag.empty() || saved_tag == tag) return errors;
+  if (!outcome || saved_tag.empty() || saved_tag == tag) return outcome;
   // The session at this directory's original path has taken over `saved_tag`, but only on its own hosts.
   const std::optional<LaunchPlan> other_plan =
       open_original_directory(session).map(load_plan).value_or(std::nullopt);
-  if (!other_plan) return errors;
+  if (!other_plan) return outcome;
   const std::set<std::string> other_hosts(other_plan->hosts.begin(), other_plan->hosts.end());
-  std::erase_if(
-      hosts, [&](const std::string& host) { return other_hosts.contains(host) || errors->contains(host); });
-  if (hosts.empty()) return errors;
+  std::erase_if(hosts, [&](const std::string& host) {
+    return other_hosts.contains(host) || outcome->errors.contains(host);
+  });
+  if (hosts.empty()) return outcome;
   return stop_tagged_daemons(session, plan, saved_tag, std::move(hosts), stop_policy, has_unconfirmed_node)
-      .map([&](MessagesByName later_errors) {
-        later_errors.merge(*errors);
-        return later_errors;
+      .map([&](RemoteStop later) {
+        later.errors.merge(outcome->errors);
+        later.unresolved_paths.merge(outcome->unresolved_paths);
+        return later;
       });
 }
 

@@ -22,10 +22,14 @@ Result<RemoteStart> start_remote_daemons(const SessionDirectory& session, const 
 // Whether each agent of `start_remote_daemons` has reported or timed out.
 bool is_launch_finished(const SessionDirectory& session);
 
-// Kills the daemons that `start_remote_daemons` started on `hosts`, and returns the cause for each host that
-// did not confirm it. With `has_unconfirmed_node`, the logins get at least as much time as those of the
-// launch.
-Result<MessagesByName> stop_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan,
-                                           HostList hosts, StopPolicy stop_policy, bool has_unconfirmed_node);
+struct RemoteStop {
+  MessagesByName errors;  // The cause for each host that did not confirm.
+  std::map<std::string, std::vector<std::string>> unresolved_paths;  // By host, as in ShutdownReport.
+};
+
+// Kills the daemons that `start_remote_daemons` started on `hosts`. With `has_unconfirmed_node`, the logins
+// get at least as much time as those of the launch.
+Result<RemoteStop> stop_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan,
+                                       HostList hosts, StopPolicy stop_policy, bool has_unconfirmed_node);
 
 }  // namespace tgfs

@@ -16,14 +16,14 @@ Result<ExitStatus> convert_status(const Status& status) {
   return status.map([] { return ExitStatus::kComplete; });
 }
 
-Result<ExitStatus> run_down(const CommandContext& context, bool should_resume) {
+Result<ExitStatus> run_down(const CommandContext& context, StopPolicy stop_policy) {
   const Result<SessionDirectory> session = SessionDirectory::open_for_shutdown(context.session_directory);
   if (!session && session.error().code == ENOENT) return ExitStatus::kComplete;
   if (!session) return forward_error(session);
   // A full or read-only file system must not prevent the resumption of a job.
   const auto lock = session->acquire_launch_lock(kLaunchLockTimeout);
   if (!lock && lock.error().code == EBUSY) return forward_error(lock);
-  const Result<StopOutcome> outcome = stop_session(*session, should_resume);
+  const Result<StopOutcome> outcome = stop_session(*session, stop_policy);
   if (!outcome) return forward_error(outcome);
   if (!outcome->unconfirmed_nodes.empty()) {
     print_diagnostic(
@@ -31,7 +31,10 @@ Result<ExitStatus> run_down(const CommandContext& context, bool should_resume) {
                     outcome->unconfirmed_nodes));
   }
   if (!outcome->pending_nodes.empty()) print_diagnostic(explain_pending_nodes(outcome->pending_nodes));
-  return get_exit_status(outcome->unconfirmed_nodes.empty() && outcome->unreached_daemons.empty());
+  const bool is_resolved = outcome->unresolved_paths.empty() && outcome->unresolved_nodes.empty();
+  if (!is_resolved) print_diagnostic(explain_unresolved_stops(*outcome));
+  return get_exit_status(is_resolved && outcome->unconfirmed_nodes.empty() &&
+                         outcome->unreached_daemons.empty());
 }
 
 Result<ExitStatus> run_remove(const CommandContext& context, const std::string& names) {
@@ -49,13 +52,17 @@ Result<ExitStatus> run_remove(const CommandContext& context, const std::string& 
 }  // namespace
 
 void add_session_commands(CommandLine& command_line) {
-  auto should_leave_stopped = std::make_shared<bool>();
-  command_line
-      .add_command("down", "Unmounts, ends every daemon and resumes the processes that the session stopped.",
-                   [should_leave_stopped](const CommandContext& context) {
-                     return run_down(context, !*should_leave_stopped);
-                   })
-      .add_flag("--leave-stopped", *should_leave_stopped, "Does not resume stopped processes.");
+  auto stop_policy = std::make_shared<StopPolicy>(StopPolicy::kResumeProven);
+  CLI::App& down = command_line.add_command(
+      "down", "Unmounts, ends every daemon and resumes the processes that the session stopped.",
+      [stop_policy](const CommandContext& context) { return run_down(context, *stop_policy); });
+  const auto add_policy_flag = [&](const char* name, StopPolicy policy, const char* description) {
+    return down.add_flag_callback(
+        name, [stop_policy, policy] { *stop_policy = policy; }, description);
+  };
+  add_policy_flag("--leave-stopped", StopPolicy::kLeaveStopped, "Does not resume the processes of a `stop`.")
+      ->excludes(add_policy_flag("--resume", StopPolicy::kResumeUnproven,
+                                 "Also resumes those whose stop may by now be another program's."));
 
   auto names = std::make_shared<std::string>();
   command_line

@@ -12,7 +12,7 @@
 #include "base/common/time.h"
 #include "provider/process/polling.h"
 #include "provider/process/process.h"
-#include "provider/process/stop_record.h"
+#include "provider/process/stop_table.h"
 #include "runtime/session/job_signals.h"
 #include "tgfsd/node_name_lock.h"
 
@@ -207,16 +207,20 @@ Status end_own_session_processes(const std::string& tag) {
   });
 }
 
-Status end_session_on_host(const std::string& tag, bool should_resume) {
-  Status status = end_session_processes(tag);
-  discard_stop_record(tag, should_resume);
-  return status;
+Status end_remaining_stops(uint64_t stop_session, StopPolicy policy,
+                           std::vector<std::string>& unresolved_paths) {
+  end_lock_holders(format_session_lock_id(stop_session), {SIGKILL});
+  return process::end_session_stops({stop_session}, policy).map([&](const std::vector<std::string>& paths) {
+    unresolved_paths.insert(unresolved_paths.end(), paths.begin(), paths.end());
+  });
 }
 
-void discard_stop_record(const std::string& server_id, bool should_resume) {
-  const process::StopRecord record(server_id);
-  end_lock_holders(record.get_path(), {SIGKILL});
-  record.discard(should_resume);
+Status end_session_on_host(const std::string& tag, StopPolicy policy,
+                           std::vector<std::string>& unresolved_paths) {
+  const Status ended = end_session_processes(tag);
+  return end_remaining_stops(process::get_stop_session(tag), policy, unresolved_paths).and_then([&] {
+    return ended;
+  });
 }
 
 void cancel_job_step(const std::string& tag, pid_t reaper_pid) {

@@ -10,6 +10,7 @@
 #include <string>
 #include <vector>
 
+#include "base/common/stop_policy.h"
 #include "runtime/session/session_directory.h"
 #include "tgfs/launch/subprocess.h"
 
@@ -41,11 +42,14 @@ bool continue_session_processes(const std::string& tag);
 Status end_session_processes(const std::string& tag);
 // The same for only the descendants of this process.
 Status end_own_session_processes(const std::string& tag);
-// As end_session_processes, and then with `should_resume` resumes the processes that a killed node server
-// left stopped.
-Status end_session_on_host(const std::string& tag, bool should_resume);
-// First kills a node server that was started by hand and has that record.
-void discard_stop_record(const std::string& server_id, bool should_resume);
+// Applies `policy` to the holders that ended node servers have left in the stop table, and appends to
+// `unresolved_paths` as in ShutdownReport. First kills a node server of `stop_session` that was started by
+// hand.
+Status end_remaining_stops(uint64_t stop_session, StopPolicy policy,
+                           std::vector<std::string>& unresolved_paths);
+// end_session_processes, and then end_remaining_stops.
+Status end_session_on_host(const std::string& tag, StopPolicy policy,
+                           std::vector<std::string>& unresolved_paths);
 
 // Makes the srun that has `tag` and is a child of `reaper_pid` end its job step.
 void cancel_job_step(const std::string& tag, pid_t reaper_pid);

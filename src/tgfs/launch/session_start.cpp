@@ -158,27 +158,12 @@ Status check_same_options(const SessionDirectory& session, const LaunchPlan& sav
       session.get_path(), fmt::join(options, ", "));
 }
 
-// A node server that meets the front end of another release resumes its processes and exits.
-Status kill_incompatible_daemons(const SessionDirectory& session, const LaunchPlan& plan) {
-  if (!has_incompatible_roster(session)) return {};
-  if (plan.is_single_host()) return end_session_processes(get_launch_tag(session));
-  if (!plan.has_launcher() || (plan.kind == SessionKind::kSrun && plan.remote.slurm_job.empty())) return {};
-  // If only some hosts fail, the recovery names them.
-  return stop_remote_daemons(session, plan, plan.hosts, StopPolicy::kHandOver, /*has_unconfirmed_node=*/true)
-      .and_then([&](const MessagesByName& errors) -> Status {
-        if (errors.size() < plan.hosts.size()) return {};
-        return make_error(EHOSTUNREACH, "cannot log in to any host:{}", format_messages(errors));
-      });
-}
-
 Result<ExitStatus> reattach_daemons(const SessionDirectory& session, const LaunchPlan& plan,
                                     const StartRequest& request) {
   const auto report_recovery = [&](const MessagesByName& failures) {
     return report_session(session, plan, "recovered", failures);
   };
-  if (Status status = kill_incompatible_daemons(session, plan); !status) return forward_error(status);
-  const bool needs_rejoin =
-      !has_saved_roster(session) && !has_incompatible_roster(session) && plan.hosts.size() > plan.fan_out;
+  const bool needs_rejoin = !has_saved_roster(session) && plan.hosts.size() > plan.fan_out;
   const Duration stall_timeout = needs_rejoin ? kRejoinStallTimeout : kRecoveryStallTimeout;
   const Result<std::string> address = restart_front_end(session, plan);
   if (!address) return forward_error(address);
@@ -187,7 +172,7 @@ Result<ExitStatus> reattach_daemons(const SessionDirectory& session, const Launc
           .and_then([&] { return wait_for_roster(session, std::nullopt, stall_timeout); })
           .and_then(report_recovery);
   if (status || status.error().code != EHOSTUNREACH || !request.plan.has_launcher()) return status;
-  // New node servers take over the records of the processes that the old ones stopped.
+  // New node servers take over the processes that the old ones stopped.
   return start_remote_daemons(session, plan, *address, request.timeout)
       .and_then([&](const RemoteStart& started) { return report_recovery(started.failures); });
 }
@@ -252,13 +237,19 @@ Status end_previous_session(const SessionDirectory& session, const LaunchPlan& p
   const std::optional<ShutdownRecord> record = load_shutdown_record(session);
   if (plan.is_single_host() && !record) {
     return end_session_processes(get_launch_tag(session))
-        .and_then([&] { return hand_over_stop_record(session); })
+        .and_then([&] { return hand_over_stops(session); })
         .and_then([&] { return remove_stale_mount(session); })
         .map([&] { session.clear_state(); });
   }
-  const Result<StopOutcome> outcome = stop_session(session, !record || record->should_resume);
+  const Result<StopOutcome> outcome =
+      stop_session(session, record ? record->stop_policy : StopPolicy::kResumeProven);
   if (!outcome) return forward_error(outcome);
-  if (outcome->pending_nodes.empty()) return {};
+  if (outcome->pending_nodes.empty()) {
+    // The new session takes over the unresolved stops on its own hosts.
+    if (!outcome->unresolved_paths.empty()) print_diagnostic(explain_unresolved_stops(*outcome));
+    session.clear_state();
+    return {};
+  }
   return make_error(EBUSY, "the previous session in {} has not ended: {}", session.get_path(),
                     explain_pending_nodes(outcome->pending_nodes));
 }
@@ -281,31 +272,24 @@ Status check_no_front_end(const SessionDirectory& session) {
 Result<ExitStatus> start_session(const SessionDirectory& session, StartRequest request) {
   const auto lock = session.acquire_launch_lock(Duration::zero());
   if (!lock) return forward_error(lock);
-  const Status is_free = check_no_front_end(session).and_then([&] { return remove_stale_mount(session); });
+  const Status is_free =
+      check_no_front_end(session).and_then([&] { return check_same_release(session); }).and_then([&] {
+        return remove_stale_mount(session);
+      });
   if (!is_free) return forward_error(is_free);
   const std::string tag = get_session_tag(session);
   const std::optional<LaunchPlan> previous_plan = find_previous_plan(session, request.plan);
   if (end_abandoned_front_end(tag) && !previous_plan) {
-    if (const Status ended = end_session_on_host(tag, /*should_resume=*/true); !ended)
+    std::vector<std::string> unresolved_paths;  // They pass to the new session.
+    if (const Status ended = end_session_on_host(tag, StopPolicy::kResumeProven, unresolved_paths); !ended)
       return forward_error(ended);
   }
   catch_interruptions();
 
   if (previous_plan) {
     if (can_recover(session, *previous_plan)) {
-      const bool is_upgrade = has_incompatible_roster(session);
       Result<ExitStatus> status = recover_session(session, *previous_plan, request);
       if (status || status.error().code != EHOSTUNREACH || !previous_plan->is_single_host()) return status;
-      // The recovery itself has ended the node servers, so their successors get the saved options.
-      if (is_upgrade) {
-        const std::string mount_point = std::exchange(request.plan, *previous_plan).mount_point;
-        if (!mount_point.empty()) request.plan.mount_point = mount_point;
-        if (!request.plan.workload.file_digest.empty()) {
-          Result<std::string> text = session.load_state(SavedState::kWorkload);
-          if (!text) return forward_error(text);
-          request.plan.workload_text = std::make_shared<const std::string>(std::move(*text));
-        }
-      }
     }
     const Status ended = restore_missing_key(session, request).and_then([&] {
       return end_previous_session(session, *previous_plan);

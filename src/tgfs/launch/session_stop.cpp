@@ -6,7 +6,7 @@
 #include "base/common/host_name.h"
 #include "base/sets/name_set.h"
 #include "protocol/overlay/roster.h"
-#include "provider/process/stop_record.h"
+#include "provider/process/stop_table.h"
 #include "runtime/session/dead_mount.h"
 #include "tgfs/command/command.h"
 #include "tgfs/launch/daemon_start.h"
@@ -46,7 +46,8 @@ std::vector<DaemonIdentity> load_saved_daemons(const SessionDirectory& session) 
   return daemons;
 }
 
-// Whether another session has the tag, and so the daemons and the stop record. `session` may be a copy of it.
+// Whether another session has the tag, and so the daemons and the stop holders. `session` may be a copy of
+// it.
 bool has_lost_tag(const SessionDirectory& session) {
   const std::string tag = load_launch_record(session).session_tag;
   return !tag.empty() && tag != get_launch_tag(session);
@@ -54,24 +55,22 @@ bool has_lost_tag(const SessionDirectory& session) {
 
 class SessionShutdown {
  public:
-  SessionShutdown(const SessionDirectory& session, bool should_resume, bool is_new_session)
-      : session_(session), should_resume_(should_resume), is_new_session_(is_new_session) {
+  SessionShutdown(const SessionDirectory& session, StopPolicy stop_policy)
+      : session_(session), stop_policy_(stop_policy) {
     std::optional<LaunchPlan> saved_plan = load_plan(session);
     has_plan_ = saved_plan.has_value();
     plan_ = std::move(saved_plan).value_or(LaunchPlan{.kind = SessionKind::kFrontEndOnly});
   }
 
   Result<StopOutcome> run() {
-    // The front end of an earlier release deletes the state that a further call would need.
-    if (has_incompatible_roster(session_)) std::ignore = save_inherited_hosts(session_, plan_.hosts);
     if (const Status status = shut_down_tree(); !status) return forward_error(status);
     // Without the record, as on a full disk, a further call starts again from the roster.
     if (has_plan_ || has_saved_roster(session_)) save_record();
     kill_front_end(session_);
     std::ignore = remove_stale_mount(session_);
-    end_unconfirmed_local_daemons();
     // Each step runs even if an earlier one has failed. A front end that was starting may have mounted since.
-    for (const Status& status : {log_in_to_hosts(), end_local_processes(), remove_stale_mount(session_)}) {
+    for (const Status& status : {end_unconfirmed_local_daemons(), log_in_to_hosts(), end_local_processes(),
+                                 remove_stale_mount(session_)}) {
       if (!status) return forward_error(status);
     }
     return send_exits().map([this] { return finish_shutdown(); });
@@ -88,7 +87,8 @@ class SessionShutdown {
       kill_front_end(session_);
       if (!has_plan_ && end_abandoned_front_end(tag_)) {
         unconfirmed_nodes_ = removed_nodes_ = {kUnknownNodes};
-      } else if (const Status replaced = shut_down_with_new_front_end(); !replaced && !is_new_session_) {
+      } else if (const Status replaced = shut_down_with_new_front_end();
+                 !replaced && stop_policy_ != StopPolicy::kKeepHolders) {
         print_diagnostic("cannot end the session through a front end: " + replaced.error().message);
         unconfirmed_nodes_.insert(plan_.hosts.begin(), plan_.hosts.end());
         if (plan_.kind == SessionKind::kFrontEndOnly) add_saved_daemons();
@@ -115,16 +115,23 @@ class SessionShutdown {
     if (should_wait)
       std::ignore = wait_until_up(*client, daemons->size(), {.stall_timeout = kReattachTimeout});
 
-    const Result<std::string> unconfirmed_text = client->shut_down(should_resume_, kShutdownTimeout);
-    if (!unconfirmed_text) return forward_error(unconfirmed_text);
-    const Result<NameSet> unconfirmed = NameSet::parse(*unconfirmed_text);
+    const Result<ShutdownReport> report = client->shut_down(stop_policy_, kShutdownTimeout);
+    if (!report) return forward_error(report);
+    const Result<NameSet> unconfirmed = NameSet::parse(report->unconfirmed_nodes);
+    const Result<NameSet> unresolved = NameSet::parse(report->unresolved_nodes);
+    unresolved_paths_ = report->unresolved_paths;
     for (const DaemonStatus& status : *daemons) {
       const DaemonIdentity& daemon = status.identity;
       const bool is_node = daemon.role == Role::kNode;
       joined_daemons_.insert(daemon.name);
       if (is_node) login_hosts_.insert(daemon.name);
-      if (is_node && !(unconfirmed && unconfirmed->contains(daemon.name))) continue;
-      if (is_node) unconfirmed_nodes_.insert(daemon.name);
+      if (is_node && unconfirmed && unconfirmed->contains(daemon.name)) {
+        unconfirmed_nodes_.insert(daemon.name);
+      } else if (is_node && unresolved && unresolved->contains(daemon.name)) {
+        unresolved_nodes_.insert(daemon.name);
+      } else if (is_node) {
+        continue;
+      }
       unconfirmed_daemons_.push_back(daemon);
     }
     return {};
@@ -134,12 +141,6 @@ class SessionShutdown {
   Status shut_down_with_new_front_end() {
     if (Status removed = remove_stale_mount(session_); !removed) return removed;
     if (plan_.kind == SessionKind::kSimulated) return {};
-    // The daemons of another release cannot join. The attempt makes them resume their processes and exit,
-    // which is the only way to reach those that were started by hand.
-    const bool needs_attempt = plan_.kind == SessionKind::kFrontEndOnly && should_resume_;
-    if (has_plan_ && has_incompatible_roster(session_) && !needs_attempt) {
-      return plan_.is_single_host() ? Status() : make_error(EPROTO, "another release of tgfs has started it");
-    }
     const bool is_roster_lost = !has_saved_roster(session_);
     if (is_roster_lost && !has_saved_address()) return {};
     if (is_roster_lost && plan_.has_launcher()) return make_error(ENOENT, "its roster is lost");
@@ -189,39 +190,52 @@ class SessionShutdown {
     unconfirmed_nodes_.insert(record->unconfirmed_nodes.begin(), record->unconfirmed_nodes.end());
     removed_nodes_.insert(record->removed_nodes.begin(), record->removed_nodes.end());
     unconfirmed_daemons_ = std::move(record->unconfirmed_daemons);
+    unresolved_nodes_.insert(record->unresolved_nodes.begin(), record->unresolved_nodes.end());
     is_continuation_ = true;
     return true;
   }
 
   void save_record() const {
     std::ignore = save_shutdown_record(
-        session_, {should_resume_, list_names(login_hosts_), list_names(unconfirmed_nodes_),
-                   list_names(removed_nodes_), unconfirmed_daemons_});
+        session_, {stop_policy_, list_names(login_hosts_), list_names(unconfirmed_nodes_),
+                   list_names(removed_nodes_), unconfirmed_daemons_, list_names(unresolved_nodes_)});
   }
 
   // Also finds those that have no readable tag, such as daemons that the user has started with `tgfsd`.
-  void end_unconfirmed_local_daemons() const {
-    if (plan_.kind == SessionKind::kSimulated) return;
+  Status end_unconfirmed_local_daemons() {
+    Status status;
+    if (plan_.kind == SessionKind::kSimulated) return status;
     const std::string address = session_.load_state(SavedState::kAddress).value_or("");
     const std::string host = get_host_name();
-    const bool is_record_lost = has_lost_tag(session_);
+    const bool is_tag_lost = has_lost_tag(session_);
     for (const DaemonIdentity& daemon : unconfirmed_daemons_) {
       if (daemon.host != host) continue;
       const std::string lock_id = format_incarnation_lock_id(daemon.incarnation);
       if (daemon.role == Role::kNode) {
         end_lock_holders(lock_id, {SIGKILL});
-        process::StopRecord::find_record(is_record_lost ? 0 : daemon.incarnation)
-            .value_or(process::StopRecord(format_server_id(address, daemon.name)))
-            .discard(should_resume_);
+        const uint64_t stop_session =
+            process::find_stop_session(is_tag_lost ? 0 : daemon.incarnation)
+                .value_or(process::get_stop_session(format_server_id(address, daemon.name)));
+        std::vector<std::string> paths;
+        if (Status ended = end_remaining_stops(stop_session, stop_policy_, paths); !ended) status = ended;
+        set_unresolved_paths(daemon.name, paths);
       } else {
         // It ends its subtree when it gets the exit message.
         for (const auto& relay : find_lock_holders(lock_id)) relay->try_send_signal(SIGCONT);
       }
     }
+    return status;
+  }
+
+  void set_unresolved_paths(const std::string& node, const std::vector<std::string>& paths) {
+    unresolved_paths_.insert(unresolved_paths_.end(), paths.begin(), paths.end());
+    if (!paths.empty()) unresolved_nodes_.insert(node);
+    if (paths.empty() && is_continuation_) unresolved_nodes_.erase(node);
   }
 
   bool needs_cleanup(const std::string& host) const {
-    return unconfirmed_nodes_.contains(host) && !cleaned_hosts_.contains(host);
+    return (unconfirmed_nodes_.contains(host) || (is_continuation_ && unresolved_nodes_.contains(host))) &&
+           !cleaned_hosts_.contains(host);
   }
 
   bool has_unconfirmed_host(const HostList& hosts) const {
@@ -244,7 +258,7 @@ class SessionShutdown {
 
   // The end of the session's own allocation ends its daemons, but the stopped processes are not part of it.
   Status clean_hosts_in_new_allocation(const HostList& hosts) {
-    if (is_new_session_ || !should_resume_) {
+    if (stop_policy_ == StopPolicy::kKeepHolders || stop_policy_ == StopPolicy::kLeaveStopped) {
       allocation_ = AllocationState::kEnded;
       return {};
     }
@@ -276,30 +290,32 @@ class SessionShutdown {
 
   Status clean_hosts(const HostList& hosts) {
     if (hosts.empty()) return {};
-    return stop_remote_daemons(session_, plan_, hosts,
-                               should_resume_ ? StopPolicy::kResume : StopPolicy::kLeaveStopped,
-                               has_unconfirmed_host(hosts))
-        .map([&](const MessagesByName& errors) {
+    return stop_remote_daemons(session_, plan_, hosts, stop_policy_, has_unconfirmed_host(hosts))
+        .map([&](RemoteStop outcome) {
           for (const std::string& host : hosts) {
-            if (!errors.contains(host)) cleaned_hosts_.insert(host);
-            if (needs_cleanup(host)) login_errors_[host] = errors.at(host);
+            if (const auto error = outcome.errors.find(host); error == outcome.errors.end()) {
+              cleaned_hosts_.insert(host);
+              set_unresolved_paths(host, outcome.unresolved_paths[host]);
+            } else if (needs_cleanup(host)) {
+              login_errors_.insert(*error);
+            }
           }
         });
   }
 
-  Status end_local_processes() const {
+  Status end_local_processes() {
     // Suspended daemons can survive their step, and Slurm then never continues them. srun exits after them.
     if (plan_.kind == SessionKind::kSrun && allocation_ == AllocationState::kSuspended) return {};
-    Status status = launch_tag_ == tag_ ? Status() : end_session_on_host(launch_tag_, should_resume_);
-    return end_session_on_host(tag_, should_resume_).and_then([&] { return status; });
+    Status status =
+        launch_tag_ == tag_ ? Status() : end_session_on_host(launch_tag_, stop_policy_, unresolved_paths_);
+    return end_session_on_host(tag_, stop_policy_, unresolved_paths_).and_then([&] { return status; });
   }
 
-  // Leaves the daemons that were not reached in `unconfirmed_daemons_`.
   Status send_exits() {
     if (plan_.kind == SessionKind::kSimulated || !key_) unconfirmed_daemons_.clear();
     if (unconfirmed_daemons_.empty()) return {};
-    return deliver_exits(unconfirmed_daemons_, *key_, should_resume_, plan_.orphan_timeout)
-        .map([this](std::vector<DaemonIdentity> daemons) { unconfirmed_daemons_ = std::move(daemons); });
+    return deliver_exits(unconfirmed_daemons_, *key_, stop_policy_, plan_.orphan_timeout)
+        .map([this](std::vector<DaemonIdentity> daemons) { unreached_daemons_ = std::move(daemons); });
   }
 
   // Returns the nodes for which a further call could do more.
@@ -307,7 +323,7 @@ class SessionShutdown {
     if (allocation_ == AllocationState::kEnded) return {};
     Names names = {kUnknownNodes};
     if (plan_.has_launcher()) names.insert(plan_.hosts.begin(), plan_.hosts.end());
-    for (const DaemonIdentity& daemon : unconfirmed_daemons_) names.insert(daemon.name);
+    for (const DaemonIdentity& daemon : unreached_daemons_) names.insert(daemon.name);
     std::erase_if(names, [this](const std::string& name) {
       return !unconfirmed_nodes_.contains(name) || removed_nodes_.contains(name) ||
              cleaned_hosts_.contains(name) || released_hosts_.contains(name);
@@ -321,21 +337,33 @@ class SessionShutdown {
       std::erase_if(unconfirmed_nodes_,
                     [this](const std::string& name) { return cleaned_hosts_.contains(name); });
     Names unreached_daemons;
-    for (const DaemonIdentity& daemon : unconfirmed_daemons_) unreached_daemons.insert(daemon.name);
+    for (const DaemonIdentity& daemon : unreached_daemons_) unreached_daemons.insert(daemon.name);
+    std::erase_if(unconfirmed_daemons_, [&](const DaemonIdentity& daemon) {
+      return !unreached_daemons.contains(daemon.name) && !unresolved_nodes_.contains(daemon.name);
+    });
     Names pending_nodes = select_pending_nodes();
     std::erase_if(login_errors_, [&](const auto& error) { return !pending_nodes.contains(error.first); });
     if (!login_errors_.empty())
       print_diagnostic("cannot end the session on:" + format_messages(login_errors_));
     StopOutcome outcome{fold_names(list_names(unconfirmed_nodes_)), fold_names(list_names(pending_nodes)),
-                        fold_names(list_names(unreached_daemons))};
+                        fold_names(list_names(unreached_daemons)),
+                        fold_names(list_names({unresolved_paths_.begin(), unresolved_paths_.end()})),
+                        fold_names(list_names(unresolved_nodes_))};
     unconfirmed_nodes_ = std::move(pending_nodes);
-    unconfirmed_nodes_.empty() ? session_.clear_state() : save_record();
+    // No later call can reach a node on another host without a launcher.
+    std::erase_if(unconfirmed_daemons_, [&](const DaemonIdentity& daemon) {
+      return !plan_.has_launcher() && daemon.host != get_host_name() &&
+             unresolved_nodes_.erase(daemon.name) > 0;
+    });
+    if (allocation_ == AllocationState::kEnded) unresolved_nodes_.clear();
+    std::erase_if(unresolved_nodes_,
+                  [this](const std::string& name) { return removed_nodes_.contains(name); });
+    unconfirmed_nodes_.empty() && unresolved_nodes_.empty() ? session_.clear_state() : save_record();
     return outcome;
   }
 
   const SessionDirectory& session_;
-  const bool should_resume_;
-  const bool is_new_session_;
+  const StopPolicy stop_policy_;
   const std::string tag_ = get_session_tag(session_);
   const std::string launch_tag_ = get_launch_tag(session_);
   const LaunchRecord launch_record_ = load_launch_record(session_);
@@ -349,51 +377,52 @@ class SessionShutdown {
   Names released_hosts_;  // No longer in the Slurm job, whose processes there have ended.
   MessagesByName login_errors_;
   AllocationState allocation_ = AllocationState::kActive;
+  std::vector<DaemonIdentity> unreached_daemons_;
+  std::vector<std::string> unresolved_paths_;
   // As in ShutdownRecord.
+  Names unresolved_nodes_;
   Names login_hosts_;
   Names unconfirmed_nodes_;
   Names removed_nodes_;
   std::vector<DaemonIdentity> unconfirmed_daemons_;
 };
 
-Status save_stopped_processes(const process::StopRecord& record, const std::set<uint64_t>& keys) {
-  for (const uint64_t key : keys) {
-    if (Status saved = record.save_key(key, /*is_stopped=*/true); !saved) return saved;
-  }
-  return {};
-}
-
 }  // namespace
 
-Result<StopOutcome> stop_session(const SessionDirectory& session, bool should_resume) {
-  return SessionShutdown(session, should_resume, /*is_new_session=*/false).run();
+Result<StopOutcome> stop_session(const SessionDirectory& session, StopPolicy stop_policy) {
+  return check_same_release(session).and_then([&] { return SessionShutdown(session, stop_policy).run(); });
 }
 
 Result<StopOutcome> undo_launch(const SessionDirectory& session) {
-  const process::StopRecord record(get_session_tag(session));
-  std::set<uint64_t> keys = record.load_keys();
-  std::erase_if(keys, [](uint64_t key) { return !process::Process::reopen(key); });
-  Result<StopOutcome> outcome =
-      SessionShutdown(session, /*should_resume=*/keys.empty(), /*is_new_session=*/true).run();
-  if (keys.empty()) return outcome;
-  print_diagnostic(fmt::format(
-      "{} processes that the previous session stopped stay stopped until `tgfs down`", keys.size()));
-  return save_stopped_processes(record, keys).and_then([&] { return outcome; });
+  Result<StopOutcome> outcome = SessionShutdown(session, StopPolicy::kKeepHolders).run();
+  const auto keys = process::list_stopped_processes(process::get_stop_session(get_session_tag(session)));
+  if (keys && !keys->empty()) {
+    print_diagnostic(fmt::format(
+        "{} processes that the previous session stopped stay stopped until `tgfs down`", keys->size()));
+  }
+  return outcome;
 }
 
-Status hand_over_stop_record(const SessionDirectory& session) {
-  const process::StopRecord previous(get_launch_tag(session));
-  const process::StopRecord next(get_session_tag(session));
-  // A node server that was started by hand has no tag, and may have its own record.
+Status hand_over_stops(const SessionDirectory& session) {
+  const StopHolder successor{process::get_stop_session(get_session_tag(session))};
+  // A node server that was started by hand has no tag.
   if (load_plan(session).value_or(LaunchPlan{}).kind == SessionKind::kLocal && !has_lost_tag(session)) {
     for (const DaemonIdentity& daemon : load_saved_daemons(session)) {
       end_lock_holders(format_incarnation_lock_id(daemon.incarnation), {SIGKILL});
-      const auto record = process::StopRecord::find_record(daemon.incarnation);
-      if (Status adopted = record ? next.adopt_record(*record) : Status(); !adopted) return adopted;
+      const auto previous = process::find_stop_session(daemon.incarnation);
+      if (Status adopted = previous ? process::adopt_stops(*previous, successor) : Status(); !adopted)
+        return adopted;
     }
   }
-  if (previous.get_path() == next.get_path()) return {};
-  return next.adopt_record(previous);
+  return process::adopt_stops(process::get_stop_session(get_launch_tag(session)), successor);
+}
+
+std::string explain_unresolved_stops(const StopOutcome& outcome) {
+  return fmt::format(
+      "left {}{} stopped, because the stop may be another program's or a debugger's; `tgfs down --resume` "
+      "resumes them, or `kill -CONT` on a host that tgfs has not launched",
+      outcome.unresolved_paths.empty() ? "processes" : outcome.unresolved_paths,
+      outcome.unresolved_nodes.empty() ? "" : " on " + outcome.unresolved_nodes);
 }
 
 std::string explain_pending_nodes(const std::string& pending_nodes) {

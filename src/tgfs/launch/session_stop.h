@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "base/common/stop_policy.h"
 #include "runtime/session/session_directory.h"
 
 namespace tgfs {
@@ -12,21 +13,26 @@ struct StopOutcome {
   std::string unconfirmed_nodes;  // Real nodes where processes that the session stopped may still be stopped.
   std::string pending_nodes;      // Those of them that were not reached, for which the session's state stays.
   std::string unreached_daemons;
+  std::string unresolved_paths;  // As in ShutdownReport.
+  std::string unresolved_nodes;
 };
 
-// Ends every daemon and removes the mount. Clears the session's state unless a node is pending; a further
-// call then continues the work. The caller holds the launch lock.
-Result<StopOutcome> stop_session(const SessionDirectory& session, bool should_resume);
+// Ends every daemon and removes the mount. Clears the session's state unless a node is pending or unresolved;
+// a further call then continues the work. The caller holds the launch lock.
+Result<StopOutcome> stop_session(const SessionDirectory& session, StopPolicy stop_policy);
 
-// The same for a session that the caller has just started. The processes on this host that an earlier session
-// has stopped stay stopped.
+// The same for a session that the caller has just started. The processes that an earlier session has stopped
+// stay stopped.
 Result<StopOutcome> undo_launch(const SessionDirectory& session);
 
-// Passes the record of this host's stopped processes to the next session of the directory.
-Status hand_over_stop_record(const SessionDirectory& session);
+// Passes the holders of this host's stopped processes to the next session of the directory.
+Status hand_over_stops(const SessionDirectory& session);
 
 // Names the commands that end a session which has `pending_nodes`.
 std::string explain_pending_nodes(const std::string& pending_nodes);
+
+// Names the processes that stay stopped, and the command that resumes them.
+std::string explain_unresolved_stops(const StopOutcome& outcome);
 
 // Removes the mount that a dead front end of `session` left.
 Status remove_stale_mount(const SessionDirectory& session);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/common/daemon_info.h"
+#include "base/common/stop_policy.h"
 #include "runtime/session/session_directory.h"
 
 namespace tgfs {
@@ -15,13 +16,15 @@ namespace tgfs {
 inline constexpr const char* kUnknownNodes = "unknown_nodes";
 
 struct ShutdownRecord {
-  bool should_resume = true;
+  StopPolicy stop_policy = StopPolicy::kResumeProven;
   std::vector<std::string> login_hosts;        // Where an agent has yet to end the daemons.
   std::vector<std::string> unconfirmed_nodes;  // They may have stopped processes.
   std::vector<std::string> removed_nodes;      // Those of `unconfirmed_nodes` that the user has given up.
   std::vector<DaemonIdentity> unconfirmed_daemons;  // No relay confirms.
+  std::vector<std::string> unresolved_nodes;  // They have confirmed, but `down --resume` has work there.
 
-  TGFS_FIELDS(should_resume, login_hosts, unconfirmed_nodes, removed_nodes, unconfirmed_daemons)
+  TGFS_FIELDS(stop_policy, login_hosts, unconfirmed_nodes, removed_nodes, unconfirmed_daemons,
+              unresolved_nodes)
 };
 
 inline Status save_shutdown_record(const SessionDirectory& session, const ShutdownRecord& record) {

@@ -236,11 +236,12 @@ void ClientConnection::handle_request(const protocol::FormatNodesRequest& reques
 }
 
 void ClientConnection::handle_request(const protocol::ShutDownRequest& request) {
-  const auto reply = make_callback<std::string>([this](std::string nodes) { send_reply(std::move(nodes)); });
-  context_.session.shut_down(request.should_resume, [reply, on_shut_down = context_.on_shut_down](
-                                                        const Result<std::string>& unconfirmed_nodes) {
-    reply(unconfirmed_nodes);
-    if (unconfirmed_nodes) on_shut_down();
+  const auto reply =
+      make_callback<ShutdownReport>([this](ShutdownReport report) { send_reply(std::move(report)); });
+  context_.session.end_session(request.stop_policy, [reply, on_shut_down = context_.on_shut_down](
+                                                        const Result<ShutdownReport>& report) {
+    reply(report);
+    if (report) on_shut_down();
   });
 }
 

@@ -1,5 +1,6 @@
 #!/bin/bash
-# As reads_take_descriptors_reserved_for_resume, but another client keeps reading stacks. With trigger=0 nobody reads.
+# With 256 ranks and 1,024 descriptors, `resume` leaves no rank stopped while another client keeps reading stacks.
+# With trigger=0 nobody reads.
 . "$CASE_COMMON"
 trigger=1
 compile_c program <<< 'int main(void) { for (;;) pause(); }'

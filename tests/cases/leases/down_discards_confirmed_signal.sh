@@ -1,7 +1,6 @@
 #!/bin/bash
 # A rank that handles SIGTSTP is in vfork (state D). `signal TSTP` is `ok`, and `tgfs down` follows before the call returns. The
 # handler runs afterwards. With trigger=0 the handled signal is SIGUSR1.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program << 'END'

@@ -2,7 +2,6 @@
 # A `stop` under gdb takes effect at the detach. Another program then sends SIGSTOP, so `down` leaves the rank stopped.
 # With trigger=0 the `stop` follows the detach.
 # packages: gdb
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 start_job 1 sleep 600

@@ -1,7 +1,6 @@
 #!/bin/bash
 # The session sends SIGTSTP to a rank whose handler only saves a checkpoint and returns. Later the rank meets an error and
 # stops itself to wait for a debugger. `tgfs down` leaves it stopped. With trigger=0 the shell sends the SIGTSTP.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program << 'END'

@@ -2,7 +2,6 @@
 # The user stops a rank, attaches gdb and runs it to a breakpoint. A further `stop` reports "SIGSTOP was sent", and that signal
 # stays pending until `resume`, so gdb's `continue` halts at once. With trigger=0 there is no `stop` before the attach.
 # packages: gdb
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g << 'END'

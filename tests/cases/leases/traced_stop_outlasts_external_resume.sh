@@ -6,7 +6,6 @@
 trigger=1
 start_job 1 sleep 600
 start_session
-server_pid=$(get_daemon_pid login)
 strace -o trace -p "${rank_pids[0]}" &
 tracer_pid=$!
 wait_until test -s trace
@@ -14,7 +13,6 @@ run_tgfs write jobs/job/@all/ctl stop
 wait_until grep -q 'stopped by' trace
 wait_until_idle
 if ((trigger)); then kill -CONT "${rank_pids[0]}"; else tgfs write jobs/job/@all/ctl resume; fi
-poll_until 20 has_no_hold "$server_pid" "${rank_pids[0]}" || fail_case 'the session still holds the running rank'
 kill "$tracer_pid"
 wait_until is_untraced "${rank_pids[0]}"
 kill -STOP "${rank_pids[0]}"

@@ -1,7 +1,6 @@
 #!/bin/bash
 # After a front-end crash, a session with another key briefly listens on its port. That unauthenticated peer must not end
 # the node servers before --orphan-timeout: the rank stays stopped, and `tgfs up` takes the daemons back.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 use_mock_ssh same_host

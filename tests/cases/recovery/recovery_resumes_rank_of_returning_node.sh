@@ -3,7 +3,6 @@
 # admitted the successor, and before that one has read the reply. The stopped rank stays stopped. With trigger=0 the old node
 # server stays silent.
 # user: root
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 start_remote_host 0.3 1250000

@@ -134,8 +134,7 @@ std::unique_ptr<StateMachine> Cluster::create_state_machine(HostIndex host, Daem
   Environment& environment = get_daemon(host);
   if (get_role(host) == Role::kRelay) return create_relay(environment, std::move(config));
   if (get_role(host) == Role::kNode) {
-    return create_node_server(environment, std::move(config),
-                              {model_.create_root(host - get_node_host(0)), [] {}});
+    return create_node_server(environment, std::move(config), {model_.create_root(host - get_node_host(0))});
   }
   ++epoch_;
   FrontEndConfig front_end_config{

@@ -30,7 +30,9 @@ TEST_F(ControlTest, ReleaseWithdrawsOnlyItsOwnPendingStop) {
   const auto lease_and_get_pending_signals = [&] {
     EXPECT_THAT(write_path(target.get_path("ctl"), "stop_for 1h"), StartsWith("EINPROGRESS"));
     EXPECT_EQ(write_path(target.get_path("ctl"), "release"), "ok");
-    return parse_leading_number(find_field(target.read_proc_file("status"), "ShdPnd").value_or(""), 16);
+    const std::string status = target.read_proc_file("status");
+    return parse_leading_number(find_field(status, "SigPnd").value_or(""), 16) |
+           parse_leading_number(find_field(status, "ShdPnd").value_or(""), 16);
   };
   EXPECT_EQ(lease_and_get_pending_signals(), 0);
   kill(target.get_pid(), SIGSTOP);
@@ -44,22 +46,35 @@ TEST_F(ControlTest, ResumesOnlyProcessesThatItStopped) {
   ASSERT_TRUE(stopped_by_user.wait_for_state('T'));
   ASSERT_EQ(write_path(stopped_by_provider.get_path("ctl"), "stop"), "ok");
   ASSERT_EQ(write_path(stopped_by_user.get_path("ctl"), "stop"), "ok");
-  provider_->resume_stopped_processes();
+  EXPECT_TRUE(provider_->end_stops(StopPolicy::kResumeProven));
   EXPECT_NE(stopped_by_provider.get_state(), 'T');
   EXPECT_EQ(stopped_by_user.get_state(), 'T');
 }
 
-TEST_F(ControlTest, ResumesProcessAfterTerminalStopSignal) {
+TEST_F(ControlTest, TreatsStopSignalAsAnotherProgramsStop) {
   const Target target = start_target("sleep");
-  ASSERT_EQ(write_path(target.get_path("ctl"), "signal TSTP"), "ok");
+  ASSERT_EQ(write_path(target.get_path("ctl"), "signal STOP"), "ok");
   ASSERT_TRUE(target.wait_for_state('T'));
-  provider_->resume_stopped_processes();
+  EXPECT_TRUE(provider_->end_stops(StopPolicy::kResumeProven));
+  EXPECT_EQ(target.get_state(), 'T');
+}
+
+TEST_F(ControlTest, NamesStopWhoseMarkerIsLost) {
+  const Target target = start_target("spin");
+  ASSERT_EQ(write_path(target.get_path("ctl"), "stop"), "ok");
+  kill(target.get_pid(), SIGCONT);
+  kill(target.get_pid(), SIGSTOP);
+  ASSERT_TRUE(target.wait_for_state('T'));
+  EXPECT_THAT(provider_->end_stops(StopPolicy::kResumeProven).value(),
+              testing::ElementsAre(testing::EndsWith(fmt::format("/proc/{}", target.get_pid()))));
+  EXPECT_EQ(target.get_state(), 'T');
+  EXPECT_THAT(provider_->end_stops(StopPolicy::kResumeUnproven).value(), testing::IsEmpty());
   EXPECT_NE(target.get_state(), 'T');
 }
 
 TEST_F(ControlTest, RefusesStopAfterFinalResume) {
   const Target target = start_target("sleep");
-  provider_->resume_stopped_processes();
+  EXPECT_TRUE(provider_->end_stops(StopPolicy::kResumeProven));
   EXPECT_THAT(write_path(target.get_path("ctl"), "stop"), StartsWith("ESHUTDOWN"));
   EXPECT_NE(target.get_state(), 'T');
 }
@@ -87,8 +102,12 @@ TEST_F(ControlTest, ReleasesOnlyTheCallersLease) {
       EXPECT_EQ(write_path(target.get_path("ctl"), command), "ok") << command;
     return std::string(find_field(read_path(target.get_path("status")), "state").value_or(""));
   };
-  EXPECT_EQ(apply_commands({"stop_for 1h", "stop_for 1h", "renew 1h", "release"}), "stopped");
-  EXPECT_EQ(apply_commands({"release"}), "running");
+  EXPECT_EQ(apply_commands({"stop_for 1h", "stop_for 1h first", "renew 1h first", "release"}), "stopped");
+  EXPECT_THAT(write_path(target.get_path("ctl"), "release"), StartsWith("ENOLCK"));
+  EXPECT_EQ(apply_commands({"release first"}), "running");
+  EXPECT_EQ(apply_commands({"stop_for 1h", "stop_for 2h"}), "stopped");
+  EXPECT_THAT(write_path(target.get_path("ctl"), "release"), StartsWith("ENOTUNIQ"));
+  EXPECT_EQ(apply_commands({"resume"}), "running");
   EXPECT_THAT(write_path(target.get_path("ctl"), "release"), StartsWith("ENOLCK"));
   EXPECT_EQ(apply_commands({"stop_for 1h", "stop", "release"}), "stopped");
 }
@@ -104,7 +123,7 @@ TEST_F(ControlTest, ForgetsStopThatAnotherProgramHasEnded) {
     kill(target->get_pid(), SIGSTOP);
     ASSERT_TRUE(target->wait_for_state('T'));
   }
-  provider_->resume_stopped_processes();
+  EXPECT_TRUE(provider_->end_stops(StopPolicy::kResumeProven));
   EXPECT_EQ(leased.get_state(), 'T');
   EXPECT_EQ(permanent.get_state(), 'T');
 }
@@ -153,7 +172,7 @@ TEST_P(ControlDuringReadsTest, KeepsTheStopOfAnotherProgram) {
     for (const char* command : {"stop_for 1h", "renew 1h", "release"}) apply_command(command);
   }
   apply_command("stop");
-  provider_->resume_stopped_processes();
+  EXPECT_TRUE(provider_->end_stops(StopPolicy::kResumeProven));
   expect_states("stopped", "T");
 }
 
@@ -205,7 +224,7 @@ TEST_F(ControlTest, NeverSignalsDaemon) {
 TEST_F(ControlTest, RefusesInvalidCommands) {
   const Target target = start_target("sleep");
   for (const char* command :
-       {"step", "mark a", "halt", "signal NONE", "stop_for", "stop_for 5", "renew -1s"}) {
+       {"step", "mark a", "halt", "signal NONE", "stop_for", "stop_for 5", "renew -1s", "release a b"}) {
     EXPECT_THAT(write_path(target.get_path("ctl"), command), StartsWith("EINVAL"));
   }
   EXPECT_THAT(write_path(target.get_path("stack"), "stop"), StartsWith("EACCES"));

@@ -9,7 +9,8 @@ namespace {
 
 TEST(ExitSenderTest, WaitsWhileDaemonsKeepConfirmingTheirExit) {
   FakeEnvironment environment;
-  ExitSender sender(environment, std::vector<DaemonIdentity>(5), /*should_resume=*/true, kExitStallTimeout);
+  ExitSender sender(environment, std::vector<DaemonIdentity>(5), StopPolicy::kResumeProven,
+                    kExitStallTimeout);
   sender.advance_time();
   for (int index = 0; index < 4; ++index) {
     environment.now += kExitStallTimeout * 3 / 4;

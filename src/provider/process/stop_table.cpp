@@ -1,0 +1,368 @@
+#include "provider/process/stop_table.h"
+
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <map>
+
+#include "base/common/codec.h"
+#include "base/common/digest.h"
+#include "base/common/event_log.h"
+#include "provider/process/polling.h"
+
+namespace tgfs::process {
+namespace {
+
+using Kind = StopEvent::Kind;
+
+constexpr std::array kDirectories = {"/tmp", "/dev/shm"};
+
+struct StoredHolder {
+  uint64_t session = 0;
+  uint64_t server = 0;
+  uint64_t owner = 0;
+  uint64_t expiry = 0;  // Of the monotonic clock, which all processes share.
+
+  TGFS_FIELDS(session, server, owner, expiry)
+};
+
+struct StoredRow {
+  StopPhase phase = StopPhase::kSignaled;
+  std::vector<StoredHolder> holders;
+  uint32_t thread_id = 0;   // Has last got SIGSTOP.
+  uint32_t sender_pid = 0;  // Has sent that signal.
+  std::string path;
+
+  TGFS_FIELDS(phase, holders, thread_id, sender_pid, path)
+
+  StopEntry get_entry() const {
+    StopEntry entry{phase};
+    for (const auto& [session, server, owner, expiry] : holders)
+      entry.holders.push_back({session, server, owner, TimePoint(Duration(expiry))});
+    return entry;
+  }
+
+  void set_entry(const StopEntry& entry) {
+    phase = entry.phase;
+    holders.clear();
+    for (const auto& [session, server, owner, expiry] : entry.holders)
+      holders.push_back({session, server, owner, static_cast<uint64_t>(expiry.time_since_epoch().count())});
+  }
+};
+
+// A process key is unique only within one boot and PID namespace. TMPDIR is ignored, because sessions may
+// differ in it.
+Result<std::string> get_name_prefix() {
+  static std::atomic<uint64_t> host_digest = 0;
+  if (host_digest == 0) {
+    const auto boot_id = read_file("/proc/sys/kernel/random/boot_id");
+    if (!boot_id && boot_id.error().code != ENOENT) return forward_error(boot_id);
+    struct stat status {};
+    stat("/proc/self/ns/pid", &status);
+    host_digest = compute_digest(fmt::format("{} {}", boot_id.value_or(""), status.st_ino)).low;
+  }
+  return fmt::format("tgfs-stopped-{}-{:x}-", geteuid(), host_digest.load());
+}
+
+FileDescriptor open_private_file(const std::string& path, int flags) {
+  FileDescriptor file(::open(path.c_str(), flags | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  struct stat status {};
+  const bool is_private = file && fstat(file.get(), &status) == 0 && S_ISREG(status.st_mode) &&
+                          status.st_uid == geteuid() && status.st_nlink == 1 &&
+                          (status.st_mode & (S_IWGRP | S_IWOTH)) == 0;
+  if (file && !is_private) errno = EACCES;
+  return is_private ? std::move(file) : FileDescriptor();
+}
+
+// The file is overwritten in place with one call, which needs no space on a full file system unless the row
+// grows by a block. It starts with the size of the row.
+class RowFile {
+ public:
+  static Result<RowFile> load(uint64_t key) {
+    const auto prefix = get_name_prefix();
+    if (!prefix) return forward_error(prefix);
+    RowFile file;
+    file.name_ = fmt::format("{}{}", *prefix, key);
+    for (const char* directory : kDirectories) {
+      const std::string path = fmt::format("{}/{}", directory, file.name_);
+      const FileDescriptor descriptor = open_private_file(path, O_RDONLY);
+      if (!descriptor && (errno == EMFILE || errno == ENFILE || errno == ENOMEM))
+        return make_system_error(path);
+      if (!descriptor) continue;
+      file.path_ = path;
+      std::array<char, 4096> buffer;
+      std::string bytes;
+      for (ssize_t size = 0; (size = ::read(descriptor.get(), buffer.data(), buffer.size())) > 0;)
+        bytes.append(buffer.data(), size);
+      if (const size_t start = bytes.find('\n'); start != std::string::npos)
+        file.bytes_ = bytes.substr(start + 1, parse_leading_number(bytes));
+      break;
+    }
+    return file;
+  }
+
+  // A crash can leave an empty file, but only before the first signal.
+  StoredRow get_row() const { return decode_value<StoredRow>(bytes_).value_or(StoredRow()); }
+
+  Status save_row(const StoredRow& row) {
+    if (row.holders.empty()) {
+      if (!path_.empty()) unlink(path_.c_str());
+      return {};
+    }
+    const std::string bytes = encode_value(row);
+    if (bytes == bytes_) return {};
+    if (!path_.empty()) return write_file(path_, /*flags=*/0, bytes);
+    Status status;
+    for (const char* directory : kDirectories) {
+      status = write_file(fmt::format("{}/{}", directory, name_), O_CREAT | O_EXCL, bytes);
+      if (status || status.error().code == EMFILE) break;
+    }
+    return status;
+  }
+
+ private:
+  static Status write_file(const std::string& path, int flags, const std::string& bytes) {
+    const std::string text = fmt::format("{}\n{}", bytes.size(), bytes);
+    const auto size = static_cast<ssize_t>(text.size());
+    const FileDescriptor file = open_private_file(path, O_WRONLY | flags);
+    // A short write would damage the previous row.
+    constexpr ssize_t kMinBlockSize = 1024;
+    if (file && size > kMinBlockSize) errno = posix_fallocate(file.get(), 0, size);
+    if (file && (size <= kMinBlockSize || errno == 0) && ::write(file.get(), text.data(), size) == size)
+      return {};
+    Status status = make_system_error("cannot record the stop in " + path);
+    if (file && (flags & O_CREAT) != 0) unlink(path.c_str());
+    return status;
+  }
+
+  std::string name_;
+  std::string path_;  // Empty if there is no file.
+  std::string bytes_;
+};
+
+// The lock is on the process's directory in /proc, so it ends with a crash. Other users cannot open `fd`. Nor
+// can the owner of a process that is not dumpable.
+FileDescriptor lock_row(const Process& process, TimePoint deadline) {
+  FileDescriptor file(openat(process.get_directory(), "fd", O_RDONLY | O_CLOEXEC));
+  if (!file && errno == EACCES) file.reset(openat(process.get_directory(), ".", O_RDONLY | O_CLOEXEC));
+  if (file) wait_until(deadline - Clock::now(), [&] { return flock(file.get(), LOCK_EX | LOCK_NB) == 0; });
+  return file;
+}
+
+struct PendingSignals {
+  uint64_t thread_signals = 0;
+  uint64_t process_signals = 0;
+  bool is_traced = false;
+
+  bool operator==(const PendingSignals&) const = default;
+};
+
+// A thread that has exited has no signals.
+Result<PendingSignals> read_pending_signals(const Process& process, pid_t thread_id) {
+  auto text = process.read_thread_file(thread_id != 0 ? thread_id : process.get_pid(), "status");
+  if (!text && text.error().code == ESRCH) {
+    thread_id = 0;
+    text = process.read_file("status");
+  }
+  return text.map([&](const std::string& status) {
+    const auto parse_field = [&](std::string_view name) {
+      return parse_leading_number(find_field(status, name).value_or(""), 16);
+    };
+    return PendingSignals{thread_id != 0 ? parse_field("SigPnd") : 0, parse_field("ShdPnd"),
+                          parse_field("TracerPid") != 0};
+  });
+}
+
+// Sets `signals` to those that were pending both before and after the state was read.
+Result<StopObservation> observe_process(const Process& process, const StoredRow& row,
+                                        const TableRequest& request, PendingSignals& signals) {
+  constexpr int kMaxAttemptCount = 4;
+  const auto thread_id = static_cast<pid_t>(row.thread_id);
+  const auto has_own_signal = [&] { return (signals.thread_signals & get_signal_bit(SIGSTOP)) != 0; };
+  std::optional<StopState> state;
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    const auto current = read_pending_signals(process, thread_id);
+    if (!current) return forward_error(current);
+    const PendingSignals previous = std::exchange(signals, *current);
+    if (state && ((previous.thread_signals ^ signals.thread_signals) & get_signal_bit(SIGSTOP)) == 0) {
+      signals.is_traced |= previous.is_traced;
+      break;
+    }
+    const Kind kind = request.event.kind;
+    const bool needs_state = kind == Kind::kHold || request.event.policy == StopPolicy::kLeaveStopped;
+    const bool is_proven = row.phase == StopPhase::kMarked && has_own_signal();
+    if (!request.read_state || (!needs_state && (is_proven || row.holders.empty()))) break;
+    const Result<StopState> new_state = request.read_state(process);
+    // The end of a stop does not depend on a readable state.
+    if (!new_state && (kind == Kind::kHold || kind == Kind::kRenew)) return forward_error(new_state);
+    if (!new_state) break;
+    state = *new_state;
+  }
+  return StopObservation{
+      .state = state,
+      .is_traced = signals.is_traced,
+      .has_own_signal = has_own_signal(),
+      .has_foreign_stop = (signals.process_signals & get_signal_bit(SIGSTOP)) != 0,
+      .has_pending_resume = (signals.process_signals & get_signal_bit(SIGCONT)) != 0,
+      .is_sender_alive = row.sender_pid != 0 && kill(static_cast<pid_t>(row.sender_pid), 0) == 0};
+}
+
+// Prefers the main thread, but one in an uninterruptible sleep would not stop the others.
+pid_t choose_thread(const Process& process) {
+  const auto takes_signals = [&](pid_t thread_id) {
+    const auto status = read_thread_status(process, thread_id);
+    return status && std::string_view("RSTt").find(status->state) != std::string_view::npos;
+  };
+  if (takes_signals(process.get_pid())) return process.get_pid();
+  const std::vector<pid_t> thread_ids = process.list_threads().value_or(std::vector{process.get_pid()});
+  const auto thread_id = std::ranges::find_if(thread_ids, takes_signals);
+  if (thread_id != thread_ids.end()) return *thread_id;
+  return thread_ids.empty() ? process.get_pid() : thread_ids.back();
+}
+
+// SIGCONT also discards the other stop signals, which may have a handler.
+Status resume_process(const Process& process, uint64_t pending_signals) {
+  return process.send_signal(SIGCONT).map([&] {
+    for (const int number : {SIGTSTP, SIGTTIN, SIGTTOU}) {
+      if ((pending_signals & get_signal_bit(number)) != 0) process.try_send_signal(number);
+    }
+  });
+}
+
+// A failure with ESRCH leaves the process running, and the next kHold chooses another thread.
+Status stop_thread(const Process& process, pid_t thread_id) {
+  if (!process.has_thread(thread_id) || syscall(SYS_tgkill, process.get_pid(), thread_id, SIGSTOP) == 0 ||
+      errno == ESRCH)
+    return {};
+  return make_system_error("cannot send SIGSTOP");
+}
+
+Result<std::map<uint64_t, StoredRow>> load_rows() {
+  const auto prefix = get_name_prefix();
+  if (!prefix) return forward_error(prefix);
+  std::map<uint64_t, StoredRow> rows;
+  for (const char* directory : kDirectories) {
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
+         entry.increment(error)) {
+      const std::string name = entry->path().filename();
+      if (!name.starts_with(*prefix)) continue;
+      const uint64_t key = parse_leading_number(name.substr(prefix->size()));
+      const auto file = RowFile::load(key);
+      if (!file) return forward_error(file);
+      rows[key] = file->get_row();
+    }
+    if (error.value() == EMFILE) return make_error(EMFILE, "cannot list {}: {}", directory, error.message());
+  }
+  return rows;
+}
+
+// Returns the paths of the processes that the event has left unresolved.
+Result<std::vector<std::string>> apply_to_session(uint64_t session, const StopEvent& event) {
+  const auto keys = list_stopped_processes(session);
+  if (!keys) return forward_error(keys);
+  const TableRequest request{event};
+  std::vector<std::string> paths;
+  Status status;
+  for (const uint64_t key : *keys) {
+    const auto result = Process::reopen(key).and_then(
+        [&](const ProcessPointer& process) { return apply_table_request(*process, key, request); });
+    if (!result && result.error().code != ESRCH) status = forward_error(result);
+    if (result && result->is_unresolved) paths.push_back(result->path);
+    if (result && result->signal == StopSignal::kContinue)
+      log_event("resumed PID {} at shutdown", extract_pid(key));
+  }
+  return status.map([&] { return paths; });
+}
+
+}  // namespace
+
+uint64_t get_stop_session(std::string_view server_id) { return compute_digest(server_id).low; }
+
+Result<TableResult> apply_table_request(const Process& process, uint64_t key, const TableRequest& request) {
+  const FileDescriptor lock =
+      request.is_dry_run ? FileDescriptor() : lock_row(process, request.lock_deadline);
+  if (!lock && !request.is_dry_run && errno == EMFILE) return make_system_error("cannot lock the stop table");
+  const TimePoint lock_time = Clock::now();
+  auto file = RowFile::load(key);
+  if (!file) return forward_error(file);
+  const StoredRow previous_row = file->get_row();
+  PendingSignals signals;
+  const auto observation = request.event.kind == Kind::kResume
+                               ? StopObservation()
+                               : observe_process(process, previous_row, request, signals);
+  if (!observation) return forward_error(observation);
+  const TableResult result{
+      compute_stop_transition(previous_row.get_entry(), *observation, request.event, Clock::now()),
+      previous_row.get_entry(), observation->state, observation->has_own_signal,
+      request.path.empty() ? previous_row.path : request.path};
+  if (request.is_dry_run) return result;
+
+  StoredRow row = previous_row;
+  row.set_entry(result.entry);
+  row.path = result.path;
+  if (result.signal == StopSignal::kStopThread) {
+    row.thread_id = choose_thread(process);
+    row.sender_pid = getpid();
+  }
+  Status status;
+  if (result.signal == StopSignal::kContinue) status = resume_process(process, signals.process_signals);
+  if (result.signal == StopSignal::kStopProcess) status = process.send_signal(SIGSTOP);
+  if (status) status = file->save_row(row);
+  if (!status || result.signal != StopSignal::kStopThread) return status.map([&] { return result; });
+
+  status = stop_thread(process, static_cast<pid_t>(row.thread_id));
+  if (!status)
+    std::ignore = RowFile::load(key).and_then([&](RowFile&& saved) { return saved.save_row(previous_row); });
+  // If this process was paused before the signal, another one may have ended the stop without the lock.
+  if (Clock::now() - lock_time > kRowLockTimeout / 4 &&
+      RowFile::load(key).map([](const RowFile& saved) { return saved.get_row().holders.empty(); }) == true)
+    process.try_send_signal(SIGCONT);
+  return status.map([&] { return result; });
+}
+
+void remove_stop_row(uint64_t key) {
+  std::ignore = RowFile::load(key).and_then([](RowFile&& file) { return file.save_row({}); });
+}
+
+Result<std::vector<uint64_t>> list_stopped_processes(uint64_t session) {
+  return load_rows().map([&](const auto& rows) {
+    std::vector<uint64_t> keys;
+    for (const auto& [key, row] : rows) {
+      const bool is_selected = std::ranges::count(row.holders, session, &StoredHolder::session) > 0;
+      // Another session's process may be in a hung execve, which would block a read of its key.
+      const auto process = is_selected ? Process::reopen(key)
+                                       : Result<ProcessPointer>(Process::open_directory(extract_pid(key)));
+      if (!process && process.error().code == ESRCH) {
+        remove_stop_row(key);
+      } else if (is_selected) {
+        keys.push_back(key);
+      }
+    }
+    return keys;
+  });
+}
+
+std::optional<uint64_t> find_stop_session(uint64_t incarnation) {
+  if (incarnation == 0) return std::nullopt;
+  for (const auto& [key, row] : load_rows().value_or(std::map<uint64_t, StoredRow>())) {
+    const auto holder = std::ranges::find(row.holders, incarnation, &StoredHolder::server);
+    if (holder != row.holders.end()) return holder->session;
+  }
+  return std::nullopt;
+}
+
+Status adopt_stops(uint64_t previous_session, const StopHolder& successor) {
+  return apply_to_session(previous_session,
+                          {.kind = Kind::kAdopt, .caller = successor, .previous_session = previous_session})
+      .map([](const auto& /*paths*/) {});
+}
+
+Result<std::vector<std::string>> end_session_stops(const StopHolder& caller, StopPolicy policy) {
+  return apply_to_session(caller.session, {.kind = Kind::kEndSession, .caller = caller, .policy = policy});
+}
+
+}  // namespace tgfs::process

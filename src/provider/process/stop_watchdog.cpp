@@ -1,0 +1,138 @@
+#include "provider/process/stop_watchdog.h"
+
+#include <poll.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+
+#include <map>
+
+#include "base/common/isolated_fork.h"
+
+namespace tgfs::process {
+namespace {
+
+// After an expiry, the node server has this long to end the lease itself, and to log that.
+constexpr Duration kExpiryDelay = std::chrono::milliseconds(250);
+// A notification precedes the lease's row, for which the node server may have to wait.
+constexpr Duration kMinWatchTime = 4 * kRowLockTimeout;
+// Of the watchdog's descriptors, these are not used for pipes.
+constexpr int kReservedDescriptorCount = 16;
+
+// As Process::reopen, whose mutexes another thread may have held at the fork.
+Result<std::shared_ptr<Process>> open_process(ProcessId id) {
+  auto process = Process::open_directory(extract_pid(id.key));
+  if (struct stat status{};
+      !process || (fstat((*process)->get_directory(), &status) == 0 && status.st_ino == id.inode))
+    return process;
+  const auto stat = (*process)->read_file("stat").and_then(parse_process_stat);
+  if (!stat) return forward_error(stat);
+  return make_process_key((*process)->get_pid(), *stat) == id.key ? process : make_exited_error();
+}
+
+// Closing one end of a pipe signals the owner of the other, and the kernel may close either end first.
+class ResumeAtExit {
+ public:
+  ~ResumeAtExit() { disarm(); }
+
+  void arm(const Process& process) {
+    if (pipe_.first) return;
+    auto pipe = create_pipe();
+    if (!pipe || pipe->second.get() >= sysconf(_SC_OPEN_MAX) - kReservedDescriptorCount) return;
+    pipe_ = std::move(*pipe);
+    for (const int descriptor : {pipe_.first.get(), pipe_.second.get()})
+      process.set_as_signal_owner(descriptor, SIGCONT);
+  }
+
+  void disarm() {
+    if (!pipe_.first) return;
+    for (const int descriptor : {pipe_.first.get(), pipe_.second.get()}) fcntl(descriptor, F_SETOWN, 0);
+    pipe_ = {};
+  }
+
+ private:
+  DescriptorPair pipe_;
+};
+
+struct WatchedProcess {
+  ProcessId id;
+  TimePoint notification_time;
+  TimePoint poll_time;
+  ResumeAtExit resume_at_exit;
+};
+
+// Returns whether the process must still be watched.
+bool poll_process(WatchedProcess& watched, const StopHolder& server, bool is_server_alive,
+                  TimePoint lock_deadline) {
+  const auto process = open_process(watched.id);
+  if (!process) return process.error().code != ESRCH;
+  const auto apply_event = [&](StopEvent::Kind kind, bool is_dry_run) {
+    return apply_table_request(**process, watched.id.key,
+                               {{kind, server}, nullptr, "", lock_deadline, is_dry_run});
+  };
+  const auto at_exit = apply_event(StopEvent::Kind::kEndSession, /*is_dry_run=*/is_server_alive);
+  if (!at_exit) return at_exit.error().code != ESRCH;
+  if (!is_server_alive) return false;
+  at_exit->signal == StopSignal::kContinue ? watched.resume_at_exit.arm(**process)
+                                           : watched.resume_at_exit.disarm();
+  const TimePoint expiry = at_exit->previous_entry.get_next_expiry(server.server);
+  if (expiry < Clock::now() - kExpiryDelay && apply_event(StopEvent::Kind::kExpire, /*is_dry_run=*/false))
+    watched.resume_at_exit.disarm();
+  return expiry != kNever || Clock::now() < watched.notification_time + kMinWatchTime;
+}
+
+[[noreturn]] void run_watchdog(const StopHolder& server, pid_t server_pid) {
+  prctl(PR_SET_NAME, kLeaseWatchdogName);
+  sigset_t all_signals;
+  sigfillset(&all_signals);
+  sigprocmask(SIG_SETMASK, &all_signals, nullptr);
+  std::map<uint64_t, WatchedProcess> processes;
+  for (bool is_server_alive = true; is_server_alive;) {
+    pollfd input{STDIN_FILENO, POLLIN};
+    poll(&input, 1, LeaseWatchdog::kPollInterval / std::chrono::milliseconds(2));
+    // A tracer, which shares the node server's descriptors, can outlive it.
+    is_server_alive = (input.revents & POLLHUP) == 0 && getppid() == server_pid;
+    for (ProcessId id; ::read(STDIN_FILENO, &id, sizeof id) == sizeof id;) {
+      WatchedProcess& watched = processes[id.key];
+      watched.id = id;
+      watched.poll_time = watched.notification_time = Clock::now();
+    }
+    // The threads of a paused node server keep their locks.
+    const TimePoint lock_deadline = Clock::now() + kRowLockTimeout;
+    for (auto next = processes.begin(); next != processes.end();) {
+      const auto current = next++;
+      if (is_server_alive && current->second.poll_time > Clock::now()) continue;
+      current->second.poll_time = Clock::now() + LeaseWatchdog::kPollInterval;
+      if (!poll_process(current->second, server, is_server_alive, lock_deadline)) processes.erase(current);
+    }
+  }
+  _exit(EXIT_SUCCESS);
+}
+
+}  // namespace
+
+Status LeaseWatchdog::watch_process(ProcessId id, const StopHolder& server) {
+  if (pid_ == 0 || waitpid(pid_, nullptr, WNOHANG) != 0) {
+    pid_ = 0;
+    auto pipe = create_pipe();
+    if (!pipe) return forward_error(pipe);
+    pipe_ = std::move(*pipe);
+    for (const int descriptor : {pipe_.first.get(), pipe_.second.get()})
+      fcntl(descriptor, F_SETFL, O_NONBLOCK);
+    const auto pid = fork_isolated_child({.has_own_session = true}, {{{pipe_.first.get(), STDIN_FILENO}}},
+                                         [&, server_pid = getpid()] { run_watchdog(server, server_pid); });
+    if (!pid) return forward_error(pid);
+    pid_ = *pid;
+  }
+  if (::write(pipe_.second.get(), &id, sizeof id) == sizeof id) return {};
+  return make_system_error(fmt::format("cannot notify the lease watchdog, PID {}", pid_));
+}
+
+void LeaseWatchdog::end_child() {
+  pipe_ = {};
+  if (pid_ == 0) return;
+  kill(pid_, SIGCONT);
+  wait_for_child(std::exchange(pid_, 0));
+}
+
+}  // namespace tgfs::process

@@ -1,0 +1,327 @@
+// Explores every interleaving of two sessions, their crashes, another program and a debugger on one process.
+// tests/cases/leases and control_test.cpp check what `Kernel` assumes of Linux.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <deque>
+#include <map>
+
+#include "provider/process/stop_transition.h"
+
+namespace tgfs::process {
+namespace {
+
+using Kind = StopEvent::Kind;
+using enum StopPolicy;
+
+constexpr TimePoint kNow = TimePoint(std::chrono::seconds(10));
+constexpr TimePoint kLeaseExpiry = kNow + std::chrono::seconds(1);
+constexpr std::array<uint64_t, 2> kSessions = {1, 2};
+
+struct Kernel {
+  enum class Debugger : uint8_t { kAbsent, kHolding, kContinuing };
+
+  bool is_in_group_stop = false;
+  bool has_thread_stop = false;
+  bool has_process_stop = false;
+  bool has_pending_resume = false;
+  bool is_uninterruptible = false;
+  Debugger debugger = Debugger::kAbsent;
+
+  auto operator<=>(const Kernel&) const = default;
+
+  void send_stop(bool& queue) {
+    queue = true;
+    has_pending_resume = false;
+  }
+  void send_resume() {
+    is_in_group_stop = has_thread_stop = has_process_stop = false;
+    has_pending_resume = debugger == Debugger::kHolding;
+  }
+  bool can_run() const {
+    return debugger == Debugger::kContinuing || (debugger == Debugger::kAbsent && !is_in_group_stop);
+  }
+  // The thread's queue comes first. A debugger passes the signal on, and then holds the process.
+  void deliver_signal() {
+    if (is_uninterruptible || !can_run()) return;
+    has_pending_resume = false;
+    if (!has_thread_stop && !has_process_stop) return;
+    (has_thread_stop ? has_thread_stop : has_process_stop) = false;
+    is_in_group_stop = true;
+    if (debugger == Debugger::kContinuing) debugger = Debugger::kHolding;
+  }
+  StopState get_state() const {
+    if (debugger == Debugger::kHolding) return StopState::kDebugged;
+    if (!can_run()) return StopState::kStopped;
+    return has_process_stop ? StopState::kStopping : StopState::kRunning;
+  }
+};
+
+struct World {
+  Kernel kernel;
+  StopEntry entry;
+  uint64_t sender = 0;  // The session that has last sent SIGSTOP, while its node server lives.
+  // What the test knows and tgfs does not. Each SIGCONT resets all of it.
+  bool is_held_by_other = false;
+  bool was_run_by_debugger = false;  // Or has come between a signal of tgfs and its effect.
+  bool is_proof_void = false;        // One of the limits in docs/control.md applies.
+  std::vector<StopHolder> promises;  // The holders whose command was `ok` on a stop of tgfs.
+
+  auto operator<=>(const World&) const = default;
+
+  bool has_unconfirmed_entry() const { return !entry.holders.empty() && !entry.is_confirmed(); }
+  bool has_holder(uint64_t session) const {
+    return std::ranges::count(entry.holders, session, &StopHolder::session) > 0;
+  }
+
+  void send_resume() {
+    kernel.send_resume();
+    is_held_by_other = was_run_by_debugger = false;
+    promises.clear();
+  }
+
+  void deliver_signal() {
+    const bool had_process_stop = kernel.has_process_stop;
+    was_run_by_debugger |= kernel.debugger == Kernel::Debugger::kContinuing;
+    kernel.deliver_signal();
+    // Before the marker, the delivered SIGSTOP of another program cannot be told from that of tgfs.
+    is_proof_void |= had_process_stop && !kernel.has_process_stop && has_unconfirmed_entry();
+  }
+
+  // A watchdog does not read the state. With `is_cut_short`, the caller dies between its two effects.
+  StopTransition apply_event(const StopEvent& event, bool has_state = true, bool is_cut_short = false) {
+    const StopObservation observation{.state = has_state ? std::optional(kernel.get_state()) : std::nullopt,
+                                      .is_traced = kernel.debugger != Kernel::Debugger::kAbsent,
+                                      .has_own_signal = kernel.has_thread_stop,
+                                      .has_foreign_stop = kernel.has_process_stop,
+                                      .has_pending_resume = kernel.has_pending_resume,
+                                      .is_sender_alive = sender != 0};
+    StopTransition transition = compute_stop_transition(entry, observation, event, kNow);
+    if (transition.signal == StopSignal::kContinue && event.kind != Kind::kResume && !is_proof_void) {
+      if (event.policy != kResumeUnproven && is_held_by_other) violation = "ends another program's stop";
+      if (!promises.empty()) violation = "ends the stop of another holder";
+    }
+    if (transition.signal == StopSignal::kContinue) send_resume();
+    was_run_by_debugger |= transition.signal == StopSignal::kStopThread &&
+                           kernel.debugger == Kernel::Debugger::kHolding && !kernel.is_in_group_stop;
+    if (transition.signal == StopSignal::kStopProcess) kernel.send_stop(kernel.has_process_stop);
+    if (transition.signal == StopSignal::kStopThread) sender = event.caller.session;
+    if (transition.signal == StopSignal::kStopThread && !is_cut_short)
+      kernel.send_stop(kernel.has_thread_stop);
+    if (!is_cut_short || transition.signal == StopSignal::kStopThread) entry = transition.entry;
+    if (entry.holders.empty() && !kernel.is_in_group_stop && !is_held_by_other) is_proof_void = false;
+    if (entry.is_confirmed() || entry.holders.empty()) sender = 0;
+    return transition;
+  }
+
+  void end_session(uint64_t session, StopPolicy policy, bool has_state = true, bool is_cut_short = false) {
+    std::erase_if(promises, [&](const StopHolder& holder) {
+      return holder.session == session && (holder.is_lease() || policy != kKeepHolders);
+    });
+    // The lease of an unproven stop counts as a `stop`.
+    const StopEntry current = World(*this).apply_event({Kind::kExpire}).entry;
+    const bool had_stop = std::ranges::count(current.holders, StopHolder{session, session}) > 0;
+    const StopTransition transition = apply_event(
+        {.kind = Kind::kEndSession, .caller = {session, session}, .policy = policy}, has_state, is_cut_short);
+    // The user now holds it.
+    if (policy == kLeaveStopped && had_stop && transition.signal != StopSignal::kContinue)
+      is_held_by_other |= kernel.is_in_group_stop || kernel.has_thread_stop || kernel.has_process_stop;
+    if (policy != kKeepHolders && !is_cut_short && has_holder(session) != transition.is_unresolved)
+      violation = "keeps a holder without naming the process";
+    if (policy == kResumeUnproven && transition.is_unresolved)
+      violation = "--resume leaves a stop unresolved";
+    if (policy == kResumeUnproven && has_unconfirmed_entry()) is_proof_void = true;
+  }
+
+  // Its watchdog then ends its leases.
+  void kill_server(uint64_t session) {
+    if (sender == session) sender = 0;
+    end_session(session, kKeepHolders, /*has_state=*/false);
+  }
+
+  void hold_process(const StopHolder& holder, bool is_cut_short) {
+    apply_event({Kind::kHold, holder}, /*has_state=*/true, is_cut_short);
+    if (is_cut_short) return kill_server(holder.session);
+    if (entry.phase == StopPhase::kMarked && std::ranges::count(promises, holder) == 0)
+      promises.insert(std::ranges::upper_bound(promises, holder), holder);
+  }
+
+  void expire_leases() {
+    std::erase_if(promises, [](const StopHolder& holder) { return holder.is_lease(); });
+    for (StopHolder& holder : entry.holders) {
+      if (holder.is_lease()) holder.expiry = kNow;
+    }
+    apply_event({Kind::kExpire}, /*has_state=*/false);
+  }
+
+  static inline std::string_view violation;
+};
+
+using Action = std::pair<std::string, std::function<void(World&)>>;
+
+void add_session_actions(uint64_t session, std::vector<Action>& actions) {
+  const auto add_action = [&](std::string_view name, std::function<void(World&)> action) {
+    actions.emplace_back(fmt::format("{} by session {}", name, session), std::move(action));
+  };
+  const StopHolder lease{session, session, /*owner=*/1, kLeaseExpiry};
+  for (const bool is_cut_short : {false, true}) {
+    const std::string suffix = is_cut_short ? " with a crash" : "";
+    add_action("stop" + suffix, [=](World& world) { world.hold_process({session, session}, is_cut_short); });
+    add_action("stop_for" + suffix, [=](World& world) { world.hold_process(lease, is_cut_short); });
+    add_action("release" + suffix, [=](World& world) {
+      std::erase(world.promises, lease);
+      world.apply_event({Kind::kRelease, lease}, /*has_state=*/true, is_cut_short);
+      if (is_cut_short) world.kill_server(session);
+    });
+    add_action("down" + suffix, [=](World& world) {
+      world.end_session(session, kResumeProven, /*has_state=*/true, is_cut_short);
+    });
+  }
+  add_action("renew", [=](World& world) {
+    const bool is_ok = world.apply_event({Kind::kRenew, lease}).status.has_value();
+    if (is_ok && world.entry.phase == StopPhase::kMarked && !world.is_proof_void &&
+        !world.kernel.is_in_group_stop && !world.kernel.has_thread_stop)
+      World::violation = "renews the lease of a running process";
+    if (!is_ok && std::ranges::count(world.promises, lease) > 0 && !world.was_run_by_debugger)
+      World::violation = "loses a lease";
+  });
+  add_action("poll", [=](World& world) {
+    if (world.has_holder(session)) world.apply_event({Kind::kPoll, {session, session}});
+  });
+  add_action("crash", [=](World& world) { world.kill_server(session); });
+  add_action("down --resume", [=](World& world) { world.end_session(session, kResumeUnproven); });
+  add_action("down --leave-stopped", [=](World& world) { world.end_session(session, kLeaveStopped); });
+}
+
+std::vector<Action> list_actions() {
+  using enum Kernel::Debugger;
+  std::vector<Action> actions = {
+      {"delivery", &World::deliver_signal},
+      {"expiry", &World::expire_leases},
+      {"resume", [](World& world) { world.apply_event({Kind::kResume}); }},
+      {"SIGSTOP",
+       [](World& world) {
+         world.is_held_by_other = true;
+         world.kernel.send_stop(world.kernel.has_process_stop);
+       }},
+      {"SIGCONT", &World::send_resume},
+      {"state D",
+       [](World& world) {
+         if (world.kernel.debugger == kAbsent && !world.kernel.is_in_group_stop)
+           world.kernel.is_uninterruptible = !world.kernel.is_uninterruptible;
+       }},
+      {"attach",
+       [](World& world) {
+         Kernel& kernel = world.kernel;
+         if (kernel.debugger != kAbsent || kernel.is_uninterruptible) return;
+         // The SIGSTOP of PTRACE_ATTACH stays pending in a stopped thread, and looks like the marker.
+         world.is_proof_void |= kernel.is_in_group_stop && !kernel.has_thread_stop &&
+                                !world.entry.holders.empty() && world.is_held_by_other;
+         kernel.has_thread_stop = kernel.is_in_group_stop;
+         kernel.debugger = kHolding;
+         // In a running process, the debugger takes a pending SIGSTOP for that of its attach.
+         world.was_run_by_debugger |= !kernel.is_in_group_stop;
+         if (!kernel.is_in_group_stop) world.promises.clear();
+       }},
+      {"continue or interrupt",
+       [](World& world) {
+         if (world.kernel.debugger != kAbsent)
+           world.kernel.debugger = world.kernel.debugger == kHolding ? kContinuing : kHolding;
+         if (world.kernel.debugger == kContinuing) world.kernel.has_pending_resume = false;
+       }},
+      {"detach", [](World& world) {
+         world.kernel.debugger = kAbsent;
+         world.kernel.has_pending_resume = false;
+       }}};
+  for (const uint64_t session : kSessions) add_session_actions(session, actions);
+  return actions;
+}
+
+// Lets every lease expire, and then ends the sessions.
+void check_final_states(World world) {
+  const auto settle = [&] {
+    world.kernel.debugger = Kernel::Debugger::kAbsent;
+    world.kernel.is_uninterruptible = false;
+    world.deliver_signal();
+    return world.kernel.is_in_group_stop && !world.is_held_by_other && !world.is_proof_void;
+  };
+  const bool has_stop = !std::ranges::all_of(world.entry.holders, &StopHolder::is_lease);
+  world.expire_leases();
+  if (settle() && !has_stop && !world.was_run_by_debugger)
+    World::violation = "a lease leaves the process stopped";
+  for (const uint64_t session : kSessions) world.end_session(session, kResumeProven);
+  if (settle() && world.entry.holders.empty())
+    World::violation = "`down` neither resumes nor names the process";
+  for (const uint64_t session : kSessions) world.end_session(session, kResumeUnproven);
+  if (settle() || !world.entry.holders.empty())
+    World::violation = "`down --resume` leaves the process stopped";
+}
+
+TEST(StopModelTest, KeepsTheContractInEveryReachableState) {
+  const std::vector<Action> actions = list_actions();
+  std::map<World, std::string> histories = {{World(), ""}};
+  std::map<StopPhase, int> phase_counts;
+  for (std::deque queue = {histories.begin()}; !queue.empty(); queue.pop_front()) {
+    const auto& [world, history] = *queue.front();
+    if (!world.is_proof_void && !world.entry.holders.empty()) ++phase_counts[world.entry.phase];
+    check_final_states(world);
+    ASSERT_EQ(World::violation, "") << history;
+    for (const auto& [name, apply_action] : actions) {
+      World next = world;
+      apply_action(next);
+      // Linux does not show that a process which a debugger runs has another program's stop.
+      next.is_proof_void |= next.is_held_by_other && next.kernel.debugger == Kernel::Debugger::kContinuing;
+      ASSERT_EQ(World::violation, "") << history << name;
+      const auto [position, is_new] = histories.try_emplace(std::move(next));
+      if (!is_new) continue;
+      position->second = history + name + '\n';
+      queue.push_back(position);
+    }
+  }
+  EXPECT_EQ(phase_counts.size(), 5);
+  RecordProperty("state_count", static_cast<int>(histories.size()));
+}
+
+TEST(StopModelTest, PassesStopsToTheSuccessorAndEndsLeases) {
+  const StopEntry entry{StopPhase::kMarked, {{1, 10}, {1, 10, 7, kLeaseExpiry}, {2, 20, 7, kLeaseExpiry}}};
+  const StopTransition transition =
+      compute_stop_transition(entry, {.has_own_signal = true},
+                              {.kind = Kind::kAdopt, .caller = {3, 30}, .previous_session = 1}, kNow);
+  EXPECT_EQ(transition.signal, StopSignal::kNone);
+  EXPECT_EQ(transition.entry.holders, (std::vector<StopHolder>{{2, 20, 7, kLeaseExpiry}, {3, 30}}));
+}
+
+TEST(StopModelTest, ReleasesOnlyTheLeaseThatTheCallerIdentifies) {
+  const LeaseOwner named = get_lease_owner("name", 5);
+  constexpr std::array<LeaseOwner, 1> kOpenOwners = {5};
+  struct Row {
+    std::vector<LeaseOwner> owners;  // Of the leases of the caller's session.
+    LeaseOwner caller;
+    int error_code;
+    std::vector<LeaseOwner> remaining_owners;
+  };
+  for (const Row& row : std::vector<Row>{{{6}, kNoLeaseOwner, 0, {}},
+                                         {{5, 6, named}, kNoLeaseOwner, 0, {5, named}},
+                                         {{6, 7}, kNoLeaseOwner, ENOTUNIQ, {6, 7}},
+                                         {{5, named}, kNoLeaseOwner, ENOLCK, {5, named}},
+                                         {{5, 5, 6}, 5, 0, {5, 6}},
+                                         {{6}, 5, ENOLCK, {6}},
+                                         {{5, named}, named, 0, {5}},
+                                         {{6}, named, ENOLCK, {6}}}) {
+    // Neither an expired lease nor that of another session counts.
+    StopEntry entry{StopPhase::kMarked, {{1, 1, row.caller, kNow}, {2, 2, row.caller, kLeaseExpiry}}};
+    for (const LeaseOwner owner : row.owners) entry.holders.push_back({1, 1, owner, kLeaseExpiry});
+    const StopTransition transition = compute_stop_transition(
+        entry, {.has_own_signal = true}, {Kind::kRelease, {1, 1, row.caller}, kOpenOwners}, kNow);
+    std::vector<LeaseOwner> owners;
+    for (const StopHolder& holder : transition.entry.holders) {
+      if (holder.session == 1) owners.push_back(holder.owner);
+    }
+    EXPECT_EQ(transition.status ? 0 : transition.status.error().code, row.error_code);
+    EXPECT_EQ(owners, row.remaining_owners);
+    EXPECT_EQ(transition.signal, StopSignal::kNone);
+  }
+}
+
+}  // namespace
+}  // namespace tgfs::process
