@@ -31,7 +31,7 @@ struct Call {
 std::optional<Call> find_waiting_call(std::span<const std::string> frames, size_t min_index = 0);
 
 bool is_python_frame(std::string_view frame);
-// Whether `frame` reads a clock. A loop that does so may end at a deadline although its state repeats.
+// Whether `frame` reads a clock.
 bool is_clock_frame(std::string_view frame);
 // Whether `frame`, a function of the C library, makes a system call that waits.
 bool is_wait_frame(std::string_view frame);

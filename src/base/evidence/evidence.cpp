@@ -19,9 +19,9 @@ constexpr auto kPeerNames =
                                      "self", "rank", "rank 0", "parent", "child"});
 constexpr auto kActivityNames =
     std::to_array<std::string_view>({"unknown", "idle", "repeats", "changes", "advances"});
-constexpr auto kMemoryChangeNames =
-    std::to_array<std::string_view>({"unknown", "pending", "none", "counters", "integers", "other"});
-constexpr auto kVolumeNames = std::to_array<std::string_view>({"none", "unknown", "little", "bulk"});
+constexpr auto kHiddenWakerNames =
+    std::to_array<std::string_view>({"none", "signal handler", "shared memory", "timer", "thread"});
+constexpr auto kVolumeNames = std::to_array<std::string_view>({"none", "little", "bulk"});
 
 // Ranks start their waits at different times, so a few steps keep their text equal.
 uint64_t round_up_timeout_ms(uint64_t milliseconds) {
@@ -63,26 +63,16 @@ void append_field(std::string& text, std::string_view name, std::string_view val
 bool parse_field(std::string_view name, std::string_view value, Thread& thread) {
   if (name == "activity") return parse_name(kActivityNames, value, thread.activity);
   if (name == "waits_for") return parse_name(kWaitNames, value, thread.wait.kind);
-  if (name == "memory_change") return parse_name(kMemoryChangeNames, value, thread.memory_change);
+  if (name == "hidden_waker") return parse_name(kHiddenWakerNames, value, thread.hidden_waker);
   if (name == "moved_data") return parse_name(kVolumeNames, value, thread.moved_data);
   if (name == "peer") return parse_peer(value, thread.wait.peer);
   if (name == "frame") thread.frames.emplace_back(value);
   if (name == "loop") thread.loop_locations.emplace_back(value);
   if (name == "location") thread.location = value;
   if (name == "orphan") thread.is_orphan = value == "true";
-  if (name == "uncertain_origin") thread.has_uncertain_origin = value == "true";
-  if (name == "unconnected") thread.is_unconnected = value == "true";
-  if (name == "makes_system_calls") thread.makes_system_calls = value == "true";
-  if (name == "has_counter") thread.has_counter = value == "true";
-  if (name == "memory_reads") thread.memory_read_count = parse_leading_number(value);
-  if (name == "awaited_at_exit") thread.is_awaited_at_exit = value == "true";
-  if (name == "outside_peer") thread.has_outside_peer = value == "true";
   if (name == "busy") thread.is_busy = value == "true";
   if (name == "library_thread") thread.is_library_thread = value == "true";
   if (name == "pending_timer") thread.has_pending_timer = value == "true";
-  if (name == "possible_deadline") thread.may_have_deadline = value == "true";
-  if (name == "handles_signals") thread.handles_signals = value == "true";
-  if (name == "shared_memory") thread.may_await_shared_memory = value == "true";
   if (name == "program_frames") thread.program_frame_count = parse_leading_number(value);
   if (name == "library_location") thread.library_location = value;
   if (name == "system_call") thread.wait.system_call = value;
@@ -122,30 +112,18 @@ void append_frame(std::string& text, std::string_view frame) { append_field(text
 
 std::string format_evidence(const Evidence& evidence) {
   std::string text = fmt::format("traffic: {}\n", kVolumeNames[static_cast<size_t>(evidence.traffic)]);
-  if (evidence.has_unobserved_work) text += "unobserved_work: true\n";
-  if (evidence.has_unobserved_orphan_work) text += "unobserved_orphan_work: true\n";
-  if (evidence.has_unobserved_unconnected_work) text += "unobserved_unconnected_work: true\n";
+  if (evidence.unlisted_work != Volume::kNone)
+    text += fmt::format("unlisted_work: {}\n", kVolumeNames[static_cast<size_t>(evidence.unlisted_work)]);
   for (const Thread& thread : evidence.threads) {
     text.append(format_thread_name(thread)).push_back('\n');
     append_field(text, "activity", get_activity_name(thread.activity));
     append_field(text, "busy", thread.is_busy ? "true" : "false");
     append_field(text, "moved_data", kVolumeNames[static_cast<size_t>(thread.moved_data)]);
-    if (thread.memory_change != MemoryChange::kUnknown)
-      append_field(text, "memory_change", kMemoryChangeNames[static_cast<size_t>(thread.memory_change)]);
-    if (thread.memory_read_count > 0)
-      append_field(text, "memory_reads", std::to_string(thread.memory_read_count));
+    if (thread.hidden_waker != HiddenWaker::kNone)
+      append_field(text, "hidden_waker", kHiddenWakerNames[static_cast<size_t>(thread.hidden_waker)]);
     if (thread.is_orphan) append_field(text, "orphan", "true");
-    if (thread.has_uncertain_origin) append_field(text, "uncertain_origin", "true");
-    if (thread.is_unconnected) append_field(text, "unconnected", "true");
-    if (thread.makes_system_calls) append_field(text, "makes_system_calls", "true");
-    if (thread.has_counter) append_field(text, "has_counter", "true");
-    if (thread.is_awaited_at_exit) append_field(text, "awaited_at_exit", "true");
-    if (thread.has_outside_peer) append_field(text, "outside_peer", "true");
     if (thread.is_library_thread) append_field(text, "library_thread", "true");
     if (thread.has_pending_timer) append_field(text, "pending_timer", "true");
-    if (thread.may_have_deadline) append_field(text, "possible_deadline", "true");
-    if (thread.handles_signals) append_field(text, "handles_signals", "true");
-    if (thread.may_await_shared_memory) append_field(text, "shared_memory", "true");
     if (thread.program_frame_count > 0)
       append_field(text, "program_frames", std::to_string(thread.program_frame_count));
     append_wait(text, thread.wait);
@@ -162,12 +140,9 @@ Result<Evidence> parse_evidence(std::string_view text) {
   for (std::string_view line : split_fields(text, '\n')) {
     if (line.starts_with("thread ") || line.starts_with("child ")) {
       evidence.threads.push_back(parse_thread_name(line));
-    } else if (line == "unobserved_work: true") {
-      evidence.has_unobserved_work = true;
-    } else if (line == "unobserved_orphan_work: true") {
-      evidence.has_unobserved_orphan_work = true;
-    } else if (line == "unobserved_unconnected_work: true") {
-      evidence.has_unobserved_unconnected_work = true;
+    } else if (consume_prefix(line, "unlisted_work: ")) {
+      if (!parse_name(kVolumeNames, line, evidence.unlisted_work))
+        return make_error(EBADMSG, "unknown amount of unlisted work: {}", line);
     } else if (consume_prefix(line, "traffic: ")) {
       if (!parse_name(kVolumeNames, line, evidence.traffic))
         return make_error(EBADMSG, "unknown traffic '{}' in the evidence", line);

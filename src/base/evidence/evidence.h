@@ -70,39 +70,32 @@ enum class Activity : uint8_t {
   kUnknown,  // There are too few comparable samples.
   kIdle,     // It stayed in one wait.
   kRepeats,  // It ran, and returned to the same values.
-  kChanges,  // The same, but for one counter.
+  kChanges,  // The same, but for a counter.
   kAdvances
 };
 
-// How the rest of the process's memory differed when a thread returned to the same frames. kCounters have one
-// step.
-enum class MemoryChange : uint8_t { kUnknown, kPending, kNone, kCounters, kIntegers, kOther };
+// An amount of data or work. kLittle is no more than that of a retry loop or a heartbeat.
+enum class Volume : uint8_t { kNone, kLittle, kBulk };
 
-// An amount of data. kLittle is no more than the messages of a retry loop.
-enum class Volume : uint8_t { kNone, kUnknown, kLittle, kBulk };
+// What may end a thread's wait, apart from its timeout, its peer and the other listed threads.
+enum class HiddenWaker : uint8_t {
+  kNone,
+  kSignalHandler,
+  kSharedMemory,  // Another process, through a semaphore or condition that they share.
+  kTimer,         // A POSIX timer of the process.
+  kThread  // A thread of the process that is not listed: of a library, or one that has started or exited.
+};
 
 struct Thread {
   std::optional<uint32_t> child_index;  // Empty for a thread of the process itself.
   uint32_t index = 0;
-  bool is_orphan = false;             // It is of a command that the rank has left in the background.
-  bool has_uncertain_origin = false;  // The rank's script or a neighbor may have left that command.
-  bool is_unconnected =
-      false;  // That command mostly sleeps or has left the rank's session, and has no channel to it.
+  bool is_orphan = false;  // Its process has the rank's variables, but is no descendant.
   Activity activity = Activity::kUnknown;
-  MemoryChange memory_change = MemoryChange::kUnknown;
-  uint32_t memory_read_count = 0;  // `memory_change` covers this many of the latest reads.
   Volume moved_data = Volume::kNone;
-  bool is_busy = false;             // It computed in most samples, in contrast to waiting or polling.
-  bool is_library_thread = false;   // It has only frames of installed libraries.
-  bool is_awaited_at_exit = false;  // It is a Python thread that is no daemon.
-  bool has_outside_peer = false;   // Beside `wait.peer`, it awaits a descriptor that the job may not control.
+  bool is_busy = false;            // It computed in most samples, in contrast to waiting or polling.
+  bool is_library_thread = false;  // It has only frames of installed libraries.
   bool has_pending_timer = false;  // The observation has not outlasted its timeout.
-  bool may_have_deadline = false;  // Its loop reads a clock or awaits an alarm, or that is unknown.
-  bool handles_signals = false;    // It waits for a signal, and one from a user would end the wait.
-  bool may_await_shared_memory = false;  // Another process may end its wait or loop through shared memory.
-  bool makes_system_calls = false;       // In its busy loop.
-  bool has_counter =
-      false;  // A Python variable of this library thread has changed, and only in one direction.
+  HiddenWaker hidden_waker = HiddenWaker::kNone;
   uint32_t program_frame_count = 0;  // This many outer frames are no communication call, despite their names.
   Wait wait;
   std::string location;             // The innermost frame of the program, or else of an installed library.
@@ -115,12 +108,9 @@ struct Thread {
 
 // A process and its descendants.
 struct Evidence {
-  Volume traffic = Volume::kNone;  // Through the process's TCP sockets and shared memory.
-  std::vector<Thread> threads;     // The main thread comes first.
-  // A thread or child has started or exited, or a child has moved data, so `threads` lacks some of the work.
-  bool has_unobserved_work = false;
-  bool has_unobserved_orphan_work = false;       // The same for the commands in the background.
-  bool has_unobserved_unconnected_work = false;  // And for those with `is_unconnected`.
+  Volume traffic = Volume::kNone;        // Through the process's TCP sockets, files and shared memory.
+  std::vector<Thread> threads;           // The main thread comes first.
+  Volume unlisted_work = Volume::kNone;  // Of exited threads and children, and the traffic of children.
 
   auto operator<=>(const Evidence&) const = default;
 };

@@ -48,17 +48,6 @@ std::optional<Instruction> decode_instruction(std::span<const uint8_t> code, uin
 // Returns the sizes of the call instructions that can end at `return_address`, the most probable first.
 std::span<const size_t> list_call_sizes(uint64_t return_address);
 
-// Whether `code` starts with an instruction that reads the processor's cycle counter or timer.
-bool is_cycle_counter_read(const std::array<uint8_t, kMaxInstructionBytes>& code);
-
-// If `code` starts with an instruction that sets the number of a system call, or the first argument of a
-// function such as `syscall`, to a constant, returns that constant.
-std::optional<uint64_t> decode_call_number(const std::array<uint8_t, kMaxInstructionBytes>& code);
-bool is_system_call(const std::array<uint8_t, kMaxInstructionBytes>& code);
-
-// Whether a perf breakpoint counts each execution of an instruction, and has no other effect on the thread.
-bool has_transparent_breakpoints();
-
 inline constexpr size_t kStubBytes = 12;
 // `code` is located at `address`. If it is a PLT entry, returns the address of the pointer that it jumps
 // through.

@@ -45,21 +45,9 @@ std::vector<uint64_t> read_name_objects(ObjectReader& reader, const Frame& frame
   return names;
 }
 
-bool has_several_owners(ObjectReader& reader, uint64_t object) {
-  // Without the GIL, `ob_ref_local` and `ob_ref_shared` precede the type. The latter has two flag bits.
-  constexpr uint64_t kLocalCountOffset = 12;
-  constexpr uint64_t kSharedCountOffset = 16;
-  const int64_t count = reader.get_interpreter().version.is_free_threaded
-                            ? reader.read_value<uint32_t>(object + kLocalCountOffset) +
-                                  (reader.read_value<int64_t>(object + kSharedCountOffset) >> 2)
-                            : reader.read_value<uint32_t>(object);
-  return !reader.take_failure() && count > 1;
-}
-
 class LeafCollector {
  public:
-  LeafCollector(ObjectReader& reader, std::vector<StateLeaf>* references)
-      : reader_(reader), references_(references) {}
+  explicit LeafCollector(ObjectReader& reader) : reader_(reader) {}
 
   void add_roots(const Frame& frame) {
     const Locals locals = read_locals(reader_, frame);
@@ -104,9 +92,6 @@ class LeafCollector {
 
   void visit_node(const Node& node) {
     const Value value = read_value(reader_, node.object);
-    if (references_ != nullptr && value.kind >= Kind::kSized && has_several_owners(reader_, node.object))
-      references_->push_back(
-          {make_key(node.key, "@"), compute_digest(std::to_string(node.object)).low, value.kind});
     if (value.kind == Kind::kUnreadable || value.kind == Kind::kDefinition) return;
     if (value.kind != Kind::kOther) {
       leaves_.push_back({node.key, encode_value(value), value.kind});
@@ -136,7 +121,6 @@ class LeafCollector {
   }
 
   ObjectReader& reader_;
-  std::vector<StateLeaf>* references_;
   std::vector<Node> nodes_;  // The queue of the search.
   std::unordered_set<uint64_t> expanded_objects_;
   std::vector<StateLeaf> leaves_;
@@ -144,38 +128,10 @@ class LeafCollector {
 
 }  // namespace
 
-std::vector<StateLeaf> read_state_leaves(ObjectReader& reader, const Frame& frame,
-                                         std::vector<StateLeaf>* references) {
-  LeafCollector collector(reader, references);
+std::vector<StateLeaf> read_state_leaves(ObjectReader& reader, const Frame& frame) {
+  LeafCollector collector(reader);
   collector.add_roots(frame);
   return collector.collect_leaves();
-}
-
-bool has_clock_name(ObjectReader& reader, const Frame& frame) {
-  constexpr auto kNames =
-      std::to_array<std::string_view>({"time", "time_ns", "monotonic", "monotonic_ns", "perf_counter",
-                                       "perf_counter_ns", "default_timer", "clock", "now", "utcnow"});
-  constexpr size_t kMaxNameLength = 16;
-  const bool has_name = std::ranges::any_of(read_name_objects(reader, frame), [&](uint64_t object) {
-    const std::string name = reader.read_string(object, kMaxNameLength);
-    return std::ranges::count(kNames, name.substr(name.starts_with('_') ? 1 : 0)) > 0;
-  });
-  reader.take_failure();
-  return has_name;
-}
-
-bool starts_awaited_thread(ObjectReader& reader, const Frame& frame) {
-  if (!frame.code->name.ends_with("_bootstrap_inner") || !frame.code->file.ends_with("/threading.py"))
-    return false;
-  bool is_awaited = false;
-  for (const Attribute& local : read_locals(reader, frame).variables) {
-    if (local.name != "self") continue;
-    for (const Attribute& attribute : list_attributes(reader, local.value, kMaxAttributeCount))
-      is_awaited |=
-          attribute.name == "_daemonic" && format_value(read_value(reader, attribute.value)) == "False";
-  }
-  reader.take_failure();
-  return is_awaited;
 }
 
 }  // namespace tgfs::python

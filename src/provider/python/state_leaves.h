@@ -20,14 +20,7 @@ struct StateLeaf {
 inline constexpr size_t kMaxStateLeafCount = 512;
 
 // Starts from the locals, the globals that the frame's code names, and the iterators of its enclosing loops.
-// Follows three levels of references, breadth first. Appends to `references` a hash of the address of each
-// object with several owners. One with a single owner may be a temporary, whose address is no state.
-std::vector<StateLeaf> read_state_leaves(ObjectReader& reader, const Frame& frame,
-                                         std::vector<StateLeaf>* references = nullptr);
-
-// Whether the frame's code uses a global or an attribute with the name of a clock, such as `time.monotonic`.
-bool has_clock_name(ObjectReader& reader, const Frame& frame);
-// Whether the frame starts a `threading.Thread` that is no daemon.
-bool starts_awaited_thread(ObjectReader& reader, const Frame& frame);
+// Follows three levels of references, breadth first.
+std::vector<StateLeaf> read_state_leaves(ObjectReader& reader, const Frame& frame);
 
 }  // namespace tgfs::python

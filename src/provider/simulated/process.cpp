@@ -205,7 +205,6 @@ std::string SimulatedProcess::format_evidence(std::string_view stack, std::optio
   thread.is_busy = !is_in_call && !is_stopped();
   if (has_stepped == false) {
     thread.activity = thread.is_busy ? evidence::Activity::kRepeats : evidence::Activity::kIdle;
-    if (thread.is_busy) thread.memory_change = evidence::MemoryChange::kNone;
   } else if (has_stepped) {
     thread.activity = evidence::Activity::kAdvances;
   }

@@ -1,36 +1,73 @@
 #include "tgfs/diagnosis/diagnosis.h"
 
 #include <algorithm>
+#include <map>
 
+#include "tgfs/diagnosis/closure.h"
 #include "tgfs/diagnosis/explanation.h"
+#include "tgfs/diagnosis/rank_bitmap.h"
 
 namespace tgfs::diagnosis {
 namespace {
 
-constexpr size_t kMaxSuspectCount = 10;
+using evidence::Activity;
+using evidence::Thread;
+using evidence::Volume;
 
-// Continues the clause about a rank that has neither progress nor a proof of its absence.
-std::string explain_missing_proof(const Finding& finding) {
-  const State state = finding.state;
-  const evidence::Thread& thread = finding.get_last_thread();
-  if (finding.has_unobserved_work)
-    return ", while threads or child processes did work that no sample shows. The job's output would decide "
-           "it.";
-  if (state == State::kNeedsSamples)
-    return ", and too few samples are comparable. A longer observation would decide it.";
-  if (state == State::kAwaitsTimer)
-    return ", which may end by itself. An observation that outlasts this wait would decide it.";
-  if (state == State::kAwaitsDevice)
-    return ". The work of a device is not visible, so its vendor's tools would decide it.";
-  if (thread.moved_data == evidence::Volume::kUnknown && thread.wait.kind != evidence::WaitKind::kSocket)
-    return ", and whether its call moves data is not visible. The job's output would decide it.";
-  if (thread.moved_data == evidence::Volume::kUnknown)
-    return ", and the bytes on its socket are not visible. The kernel module tcp_diag, and a node server in "
-           "its network namespace, would decide it.";
-  if (thread.may_have_deadline)
-    return ", and may be waiting for a deadline. An observation that outlasts it would decide it.";
-  return " without clear progress: slow work and a loop that only counts its retries look the same. The file "
-         "`variables` would decide it.";
+constexpr size_t kMaxSuspectCount = 10;
+constexpr size_t kMaxRemarkCount = 10;
+
+// Merges the remarks with one text, and keeps those with the fewest ranks.
+std::vector<Remark> merge_remarks(const std::vector<Remark>& remarks) {
+  std::map<std::string_view, RankBitmap> ranks_by_text;
+  for (const Remark& remark : remarks) {
+    // A bitmap can take a bit for each rank of the job.
+    if (ranks_by_text.size() < kMaxRemarkCount * kMaxRemarkCount || ranks_by_text.contains(remark.text))
+      ranks_by_text[remark.text].add_ranks(remark.ranks);
+  }
+  std::vector<Remark> merged;
+  for (auto& [text, ranks] : ranks_by_text) merged.push_back({ranks.make_set(), std::string(text)});
+  std::ranges::stable_sort(merged, {}, [](const Remark& remark) { return remark.ranks.size(); });
+  merged.resize(std::min(merged.size(), kMaxRemarkCount));
+  return merged;
+}
+
+std::vector<Remark> list_other_activity(std::span<const EvidenceClass> classes) {
+  std::vector<Remark> remarks;
+  for (const auto& [ranks, evidence] : classes) {
+    for (const Thread& thread : evidence.threads) {
+      const bool moves_data = thread.moved_data != Volume::kNone;
+      const bool changes_state = thread.activity >= Activity::kChanges;
+      const bool is_main = &thread == evidence.threads.data();
+      if (!moves_data && !changes_state && (is_main || thread.activity != Activity::kRepeats)) continue;
+      const std::string_view function = evidence::get_function_name(thread.location);
+      remarks.push_back(
+          {ranks, fmt::format("{} runs in {}{}{}", format_thread_name(thread),
+                              function.empty() ? "a library" : function,
+                              !changes_state                          ? ""
+                              : thread.activity == Activity::kChanges ? ", changes a counter"
+                                                                      : ", changes its variables",
+                              moves_data ? ", moves a little data" : "")});
+    }
+    if (evidence.traffic != Volume::kNone)
+      remarks.push_back({ranks, "sockets, files or shared memory have traffic"});
+    if (evidence.unlisted_work != Volume::kNone)
+      remarks.push_back({ranks, "threads or children start, exit or have traffic"});
+  }
+  return merge_remarks(remarks);
+}
+
+// Returns the shortest timeout that a thread of the program is still waiting for.
+std::optional<Duration> find_pending_timeout(std::span<const EvidenceClass> classes) {
+  std::optional<Duration> timeout;
+  for (const auto& [ranks, evidence] : classes) {
+    for (const Thread& thread : evidence.threads) {
+      if (thread.has_pending_timer && !thread.is_orphan && (thread.index == 0 || !thread.is_library_thread))
+        timeout = std::min<Duration>(timeout.value_or(Duration::max()),
+                                     std::chrono::milliseconds(thread.wait.timeout_ms.value_or(0)));
+    }
+  }
+  return timeout;
 }
 
 class VerdictBuilder {
@@ -45,8 +82,8 @@ class VerdictBuilder {
       return {.summary = explainer_.describe_group(groups_.front()) + "." + describe_unanswered()};
     if (observation_.classes.empty()) return {.summary = "No rank gave evidence." + describe_unanswered()};
     // A cycle of locks never ends, whatever the other ranks still do.
-    if (std::ranges::any_of(groups_, [](const RankGroup& group) { return group.finding.is_permanent; }))
-      return report_hang();
+    if (std::ranges::any_of(observation_.classes, has_lock_cycle, &EvidenceClass::evidence))
+      return report_suspects(WaitGraph(observation_, groups_), {Verdict::kHung});
     if (groups_.front().finding.state < State::kDeadlocked) return report_active_ranks(groups_.front());
     if (!observation_.unanswered_ranks.empty() || !observation_.is_whole_job)
       return report_unobserved_ranks();
@@ -56,7 +93,7 @@ class VerdictBuilder {
                          " exited during the observation, and no other rank made progress. A new observation "
                          "would decide it."};
     }
-    return report_hang();
+    return report_no_progress();
   }
 
  private:
@@ -77,15 +114,11 @@ class VerdictBuilder {
 
   Diagnosis report_active_ranks(const RankGroup& group) const {
     Diagnosis diagnosis{.summary = explainer_.describe_group(group)};
-    const evidence::Thread& thread = group.finding.get_last_thread();
-    const State state = group.finding.state;
-    if (state == State::kAdvances)
+    if (group.finding.state == State::kAdvances)
       return {Verdict::kProgressing, diagnosis.summary + "." + describe_stuck_ranks(State::kStopped)};
-    if (state <= State::kAwaitsTimer)
-      diagnosis.decision_delay = std::chrono::milliseconds(thread.wait.timeout_ms.value_or(0));
-    diagnosis.has_pending_proof =
-        state == State::kNeedsSamples && thread.memory_change == evidence::MemoryChange::kPending;
-    diagnosis.summary += explain_missing_proof(group.finding) + describe_stuck_ranks(State::kLoops);
+    diagnosis.decision_delay = Duration();
+    diagnosis.summary += ", and too few samples are comparable. A longer observation would decide it." +
+                         describe_stuck_ranks(State::kLoops);
     return diagnosis;
   }
 
@@ -105,25 +138,38 @@ class VerdictBuilder {
     return diagnosis;
   }
 
-  Diagnosis report_hang() const {
-    Diagnosis diagnosis{Verdict::kHung, "No rank made progress."};
-    diagnosis.may_await_other_job = make_job_context(observation_).may_await_unconnected_command();
+  // Returns what may end the waits of a job in which each thread waits only for the job.
+  std::string_view find_job_waker(const WaitGraph& graph) const {
+    const auto is_waiting = [](const RankGroup& group) {
+      return !group.has_exited() && group.finding.state != State::kStopped;
+    };
+    if (std::ranges::none_of(groups_, is_waiting)) return "the program that has stopped the job";
+    if (graph.get_waiting_ranks().empty()) return "";
+    if (graph.may_have_matching_operations()) return "the network, because the pending operations may match";
+    if (graph.has_foreign_peers() || (observation_.has_related_job && observation_.has_related_job()))
+      return "the processes of another job, as after MPI_Comm_spawn";
+    return "";
+  }
+
+  Diagnosis report_no_progress() const {
     const WaitGraph graph(observation_, groups_);
+    std::vector<Remark> wakers = list_unknown_wakers(observation_.classes);
+    if (wakers.empty()) {
+      const std::string_view waker = find_job_waker(graph);
+      if (waker.empty()) return report_suspects(graph, {Verdict::kHung});
+      wakers.push_back({graph.get_all_ranks() - observation_.exited_ranks, std::string(waker)});
+    }
+    return report_suspects(graph, {.verdict = Verdict::kStalled,
+                                   .other_activity = list_other_activity(observation_.classes),
+                                   .unobserved = merge_remarks(wakers),
+                                   .decision_delay = find_pending_timeout(observation_.classes)});
+  }
+
+  Diagnosis report_suspects(const WaitGraph& graph, Diagnosis diagnosis) const {
+    diagnosis.summary = diagnosis.verdict == Verdict::kHung
+                            ? "No rank made progress."
+                            : "No progress was observed, but the job may still go on.";
     const std::vector<Culprits> suspects = select_suspects(groups_, graph);
-    const Culprits first_suspect = suspects.empty() ? Culprits() : suspects.front();
-    if (!graph.get_waiting_ranks().empty() && !is_stuck_permanently(groups_, first_suspect) &&
-        (graph.has_foreign_peers() || (observation_.has_related_job && observation_.has_related_job()))) {
-      return {.summary =
-                  "No observed rank made progress, but ranks may be waiting for the processes of another "
-                  "job, as after "
-                  "MPI_Comm_spawn. The evidence of that job would decide it." +
-                  describe_stuck_ranks(State::kAwaitsOwnThreads)};
-    }
-    if (const RankGroup* pollers = find_unexplained_pollers(groups_, first_suspect)) {
-      RankGroup group{pollers->bounded_pollers, pollers->finding};
-      group.finding.state = State::kChanges;
-      return report_active_ranks(group);
-    }
     for (const Culprits& culprits : std::span(suspects).first(std::min(suspects.size(), kMaxSuspectCount)))
       diagnosis.suspects.push_back(explainer_.explain_suspect(culprits));
     if (!suspects.empty()) diagnosis.waits = graph.list_waits(suspects.front().ranks);

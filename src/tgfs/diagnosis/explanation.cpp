@@ -121,12 +121,12 @@ std::string Explainer::describe_group(const RankGroup& group) const {
     case State::kAdvances:
       return fmt::format("{} in {}", start_clause("advances", "advance"), location);
     case State::kLoops:
-      return fmt::format("{} not left {} in {} samples and {} the same states", start_clause("has", "have"),
-                         location, observation_.sample_count, group.ranks.size() == 1 ? "repeats" : "repeat");
+      return fmt::format("{} not left {} in {} samples and {} the same states{}", start_clause("has", "have"),
+                         location, observation_.sample_count, group.ranks.size() == 1 ? "repeats" : "repeat",
+                         thread.activity == evidence::Activity::kChanges ? " but for a counter" : "");
     case State::kPolls:
       return fmt::format("{} in {} without progress", start_clause("polls", "poll"), location);
     case State::kNeedsSamples:
-    case State::kChanges:
       return fmt::format("{} in {}", start_clause("runs", "run"), location);
     default:
       return fmt::format("{} {} {} {}", start_clause("waits", "wait"), describe_call(finding),

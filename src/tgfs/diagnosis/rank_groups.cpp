@@ -29,24 +29,15 @@ std::string make_position_key(const Finding& finding) {
 
 }  // namespace
 
-JobContext make_job_context(const Observation& observation) {
-  JobContext context(!observation.unanswered_ranks.empty());
-  for (const EvidenceClass& evidence_class : observation.classes) context.add_rank(evidence_class.evidence);
-  return context;
-}
-
 std::vector<RankGroup> group_ranks(const Observation& observation) {
-  const JobContext context = make_job_context(observation);
+  JobContext context;
+  for (const EvidenceClass& evidence_class : observation.classes) context.add_rank(evidence_class.evidence);
   std::map<std::pair<State, std::string>, RankGroup> groups_by_position;
   for (const auto& [ranks, evidence] : observation.classes) {
     Finding finding = find_rank_state(evidence, context);
     RankGroup& group = groups_by_position[{finding.state, make_position_key(finding)}];
     const evidence::Thread& thread = finding.get_last_thread();
     if (thread.wait.peer.is_rank()) group.peer_waits.emplace_back(ranks, thread.wait);
-    const bool counts = thread.memory_change > evidence::MemoryChange::kNone;
-    if (finding.awaits_ranks() && (counts || thread.may_have_deadline)) group.bounded_pollers |= ranks;
-    group.may_await_shared_memory |=
-        std::ranges::any_of(finding.chain, &evidence::Thread::may_await_shared_memory);
     const std::optional<evidence::Call> call = group.finding.call;
     const bool has_other_call = call && finding.call && call->kind != finding.call->kind;
     if (group.ranks.empty() || ranks.front() < group.ranks.front()) group.finding = std::move(finding);

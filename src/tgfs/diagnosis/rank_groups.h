@@ -11,9 +11,6 @@ struct RankGroup {
   Finding finding;  // Of its lowest rank. The chain is empty for ranks that exited.
   // Those of the ranks whose lock, pipe or socket has another rank as its peer.
   std::vector<std::pair<RangeSet, evidence::Wait>> peer_waits;
-  // Those that poll for a message and may give up, because they count their attempts or read a clock.
-  RangeSet bounded_pollers;
-  bool may_await_shared_memory = false;  // Any of the ranks.
 
   bool has_exited() const { return finding.chain.empty(); }
   bool is_in_collective() const {
@@ -23,7 +20,5 @@ struct RankGroup {
 
 // In ascending order of state, and then the ranks that exited. The result points into `observation`.
 std::vector<RankGroup> group_ranks(const Observation& observation);
-
-JobContext make_job_context(const Observation& observation);
 
 }  // namespace tgfs::diagnosis

@@ -208,25 +208,4 @@ Suspects select_suspects(const Groups& groups, const WaitGraph& graph) {
   return suspects;
 }
 
-bool is_stuck_permanently(const Groups& groups, const Culprits& suspect) {
-  if (suspect.role != Role::kSink) return false;
-  const auto group = std::ranges::find_if(
-      groups, [&](const RankGroup& candidate) { return candidate.ranks.contains(suspect.ranks.front()); });
-  const State state = group->finding.state;
-  if (group->has_exited() || state <= State::kStopped) return true;
-  if (group->may_await_shared_memory) return false;
-  if (state == State::kLoops) return true;
-  const evidence::Thread& thread = group->finding.get_last_thread();
-  // Any process can open a FIFO, which has a path as its object.
-  return state == State::kAwaitsOwnThreads && !thread.handles_signals && thread.wait.object.empty() &&
-         thread.wait.kind != evidence::WaitKind::kConnection &&
-         thread.wait.kind != evidence::WaitKind::kEvent;
-}
-
-const RankGroup* find_unexplained_pollers(const Groups& groups, const Culprits& first_suspect) {
-  const auto group = std::ranges::find_if(
-      groups, [](const RankGroup& candidate) { return !candidate.bounded_pollers.empty(); });
-  return group == groups.end() || is_stuck_permanently(groups, first_suspect) ? nullptr : &*group;
-}
-
 }  // namespace tgfs::diagnosis

@@ -63,6 +63,7 @@ WaitGraph::WaitGraph(const Observation& observation, const std::vector<RankGroup
   for (const RankGroup& group : groups) {
     (group.finding.awaits_ranks() ? waiting_ranks : other_ranks).add_ranks(group.ranks);
     if (!group.finding.awaits_ranks()) continue;
+    call_names_.insert(group.is_in_collective() ? group.finding.call->name : "");
     if (group.finding.call && !group.is_in_collective()) {
       callers.try_emplace(group.finding.call->name, &group, RankBitmap())
           .first->second.second.add_ranks(group.ranks);
@@ -95,6 +96,42 @@ bool WaitGraph::has_foreign_peers() const {
   return may_await_intercommunicator_ || std::ranges::any_of(edges_, [](const Edge& edge) {
            return edge.operation.unknown_reason == evidence::kForeignGroupReason;
          });
+}
+
+bool WaitGraph::may_have_matching_operations() const {
+  const auto is_match = [&](const Edge& sender, const Edge& receiver) {
+    const Operation& send = sender.operation;
+    const Operation& receive = receiver.operation;
+    if (receive.kind != OperationKind::kReceive || receive.communicator != send.communicator ||
+        (receive.tag >= 0 && send.tag && receive.tag != send.tag))
+      return false;
+    if (send.peer.kind == MessagePeer::Kind::kRelative && receive.peer.kind == send.peer.kind &&
+        (send.peer.number + receive.peer.number) % world_size_ != 0)
+      return false;
+    const RangeSet receivers = find_peers(sender, sender.ranks) & receiver.ranks;
+    return !(receiver.awaits_peer() ? find_peers(receiver, receivers) & sender.ranks : receivers).empty();
+  };
+  std::map<std::pair<std::string, Operation>, RangeSet> collectives;
+  RankBitmap known_ranks;
+  for (const Edge& edge : edges_) {
+    const Operation& operation = edge.operation;
+    if (operation.kind == OperationKind::kSend &&
+        std::ranges::any_of(edges_, [&](const Edge& receiver) { return is_match(edge, receiver); }))
+      return true;
+    const bool is_collective = operation.kind == OperationKind::kCollective;
+    if (is_collective ? operation.communicator.has_value()
+                      : operation.peer.kind != MessagePeer::Kind::kUnknown)
+      known_ranks.add_ranks(edge.ranks);
+    if (is_collective && operation.communicator)
+      collectives[{edge.group->finding.call->name,
+                   {.communicator = operation.communicator, .root = operation.root}}] |= edge.ranks;
+  }
+  for (const auto& [key, ranks] : collectives) {
+    if (ranks.size() >= key.second.communicator->size) return true;
+  }
+  // Unknown operations differ only if their calls do.
+  return !known_ranks.make_set().includes(waiting_ranks_) && waiting_ranks_ == all_ranks_ &&
+         call_names_.size() == 1;
 }
 
 const RangeSet& WaitGraph::find_cycle_ranks() const {

@@ -30,6 +30,10 @@ class WaitGraph {
   // Whether a rank waits on a communicator whose other members may be outside the job.
   bool has_foreign_peers() const;
 
+  // Whether pending operations match each other, or may do so because they are unknown. They then wait only
+  // for the network.
+  bool may_have_matching_operations() const;
+
   // Adds `offset` to each rank, modulo the size of the world.
   RangeSet shift_ranks(const RangeSet& ranks, int64_t offset) const;
   // Returns the peers that `edge` has for those of `ranks` that it covers.
@@ -54,6 +58,7 @@ class WaitGraph {
   std::vector<RankWait> find_cycle(const RangeSet& candidates) const;
 
   std::vector<Edge> edges_;
+  std::set<std::string> call_names_;  // Of the waiting ranks. Empty for any wait but a collective.
   RangeSet all_ranks_;
   RangeSet waiting_ranks_;
   RangeSet ranks_with_unknown_peers_;

@@ -21,53 +21,53 @@ PROGRAM_DIRECTORY = Path(__file__).parent / "programs"
 RANK_COUNT = 4
 MESSAGE_STEP_TICK_COUNT = 3  # More CPU time than a rank needs for one step of a collective.
 IS_EMULATED = "TGFS_TEST_GUEST" in os.environ
-NOT_HUNG = "progressing|undetermined"
-# Each value is a pattern of the verdict, and the first suspect.
+NOT_HUNG = "progressing|stalled"
+# Each value is a pattern of the verdict, and the first suspect. None accepts any suspect.
 MPI_SCENARIOS = {
-    "underflowing_step": ("hung", "2"),
-    "cyclic_list": ("hung", "1"),
-    "missing_file": ("hung", "3"),
+    "underflowing_step": ("stalled", "2"),
+    "cyclic_list": ("stalled", "1"),
+    "missing_file": ("stalled", "3"),
     "file_lock": ("hung", "2"),
-    "blocked_child": ("hung", "1"),
+    "blocked_child": ("stalled", "1"),
     "leaked_mutex": ("hung", "3"),
     "lost_wakeup": ("hung", "2"),
     "wrong_tag": ("hung", "0,2"),
     "early_finalize": ("hung", "1"),
     "extra_collective": ("hung", "3"),
     "stopped_rank": ("hung", "2"),
-    "tested_request": ("hung", "1"),
-    "sleeping_pollers": ("undetermined", None),
-    "sleeping_pollers_beside_stop": ("hung", "1"),
-    "request_array": ("hung", "2"),
-    "counted_request_array": ("hung", "2"),
-    "read_beside_poller": ("hung", "2"),
-    "read_beside_heartbeat": ("undetermined", None),
-    "inherited_lock": ("hung", "1"),
+    "tested_request": ("stalled", "1"),
+    "sleeping_pollers": ("stalled", None),
+    "sleeping_pollers_beside_stop": ("stalled", "1"),
+    "request_array": ("stalled", "2"),
+    "counted_request_array": ("stalled", "2"),
+    "read_beside_poller": ("stalled", "2"),
+    "read_beside_heartbeat": ("stalled", "2"),
+    "inherited_lock": ("stalled", "1"),
     "receive_first": ("hung", "0-3"),
-    "polling_ring": ("hung", "0-3"),
-    "rare_file_tests": ("hung", "3"),
-    "blocked_after_finalize": ("hung", "0"),
-    "stopped_beside_event_loops": ("hung", "1"),
-    "counted_retries": ("undetermined", None),
-    "nan_residual": ("undetermined", None),
-    "wait_beside_heartbeat": ("undetermined", None),
+    "polling_ring": ("stalled", "0-3"),
+    "rare_file_tests": ("stalled", "3"),
+    "blocked_after_finalize": ("stalled", "0"),
+    "stopped_beside_event_loops": ("stalled", "1"),
+    "counted_retries": ("stalled", "3"),
+    "nan_residual": ("stalled", "1"),
+    "wait_beside_heartbeat": ("stalled", "2"),
     "sleeping_heap_state": (NOT_HUNG, None),
     "work_between_probes": (NOT_HUNG, None),
-    "brief_subcommands": (NOT_HUNG, None),
-    "spin_until_deadline": (NOT_HUNG, None),
-    "sleep_until_deadline": (NOT_HUNG, None),
-    "file_test_with_deadline": (NOT_HUNG, None),
-    "tests_until_deadline": (NOT_HUNG, None),
-    "timer_descriptor": (NOT_HUNG, None),
-    "pending_alarm": (NOT_HUNG, None),
+    "brief_subcommands": ("progressing", None),
+    "spin_until_deadline": ("stalled", "0"),
+    "sleep_until_deadline": ("stalled", "2"),
+    "file_test_with_deadline": ("stalled", "1"),
+    "tests_until_deadline": ("stalled", None),
+    "timer_descriptor": ("stalled", "1"),
+    "pending_alarm": ("stalled", "1"),
     "histogram_between_probes": (NOT_HUNG, None),
     "one_counting_worker": (NOT_HUNG, None),
     "counting_workers": (NOT_HUNG, None),
     "counting_ring": (NOT_HUNG, None),
-    "request_array_with_global_sum": (NOT_HUNG, None),
-    "request_array_with_local_sum": (NOT_HUNG, None),
-    "counted_request_array_beside_barrier": (NOT_HUNG, None),
-    "long_sleep": ("undetermined", None),
+    "request_array_with_global_sum": ("progressing", None),
+    "request_array_with_local_sum": ("progressing", None),
+    "counted_request_array_beside_barrier": ("stalled", None),
+    "long_sleep": ("stalled", "1"),
     "serial_phase": ("progressing", None),
     "slow_checkpoint": ("progressing", None),
     "only_reductions": ("progressing", None),
@@ -76,44 +76,32 @@ MPI_SCENARIOS = {
     "balanced_sleeps": ("progressing", None),
 }
 SOCKET_SCENARIOS = {
-    "stuck_bisection": ("hung", "2"),
-    "missing_file": ("hung", "1"),
-    "counted_polls": ("undetermined", None),
-    "wait_beside_heartbeat": ("undetermined", None),
-    "poll_beside_heartbeat": ("undetermined", None),
-    "pending_timer": ("undetermined", None),
+    "stuck_bisection": ("stalled", "2"),
+    "missing_file": ("stalled", "1"),
+    "counted_polls": ("stalled", "2"),
+    "wait_beside_heartbeat": ("stalled", "3"),
+    "poll_beside_heartbeat": ("stalled", "1"),
+    "pending_timer": ("stalled", "1"),
     "untraceable_rank": ("undetermined", "3"),
-    "long_builtin": (NOT_HUNG, None),
+    "long_builtin": ("progressing", None),
     "deep_state": (NOT_HUNG, None),
-    "sleep_until_deadline": (NOT_HUNG, None),
-    "sleep_until_date": (NOT_HUNG, None),
+    "sleep_until_deadline": ("stalled", "2"),
+    "sleep_until_date": ("stalled", "1"),
     "slow_items": ("progressing", None),
-    "slow_coroutine": ("undetermined", None),
-    "dead_producer": ("hung", "3"),
-    "lock_order": ("hung", "1"),
-    "full_pipe": ("hung", "2"),
-    "forked_lock": ("hung", "3"),
-    "prompt": ("hung", "0"),
-    "unset_event": ("hung", "2"),
-    "exited_rank": ("hung", "3"),
+    "slow_coroutine": ("stalled", None),
+    "dead_producer": ("stalled", "3"),
+    "lock_order": ("stalled", "1"),
+    "full_pipe": ("stalled", "2"),
+    "forked_lock": ("stalled", "3"),
+    "prompt": ("stalled", "0"),
+    "unset_event": ("stalled", "2"),
+    "exited_rank": ("stalled", "3"),
     "serial_phase": ("progressing", None),
     "working_child": ("progressing", None),
     "slow_steps": ("progressing", None),
 }
-# Only breakpoints decide these, and tgfs sets none on aarch64.
-BREAKPOINT_SCENARIOS = {
-    "missing_file",
-    "polling_ring",
-    "rare_file_tests",
-    "read_beside_poller",
-    "sleeping_calls",
-    "sleeping_pollers_beside_stop",
-    "spinning_calls",
-    "timed_waits",
-}
-UNDECIDABLE_SCENARIOS = BREAKPOINT_SCENARIOS if platform.machine() == "aarch64" else set()
-# journal/bugs/spinning_hang_is_undetermined_on_aarch64.md
-UNSTABLE_AARCH64_SCENARIOS = {"counted_request_array", "receive_first", "request_array", "tested_request"}
+# MPICH handles SIGUSR1, and a handler can end these waits.
+INTERRUPTIBLE_SCENARIOS = {"file_lock", "lost_wakeup"}
 
 
 def diagnose_job(session, has_perf):
@@ -169,22 +157,18 @@ def check_diagnosis(session, directory, source, scenario, expected, has_perf=Tru
     (directory / "started").touch()
     wait_until(lambda: len(list(directory.glob("ready.*"))) == RANK_COUNT, "the start of the scenario")
     wait_for_last_messages()
-    is_undecidable = scenario in (UNDECIDABLE_SCENARIOS if has_perf else BREAKPOINT_SCENARIOS)
-    verdict, culprits = ("undetermined", None) if is_undecidable else expected
+    verdict, culprits = expected
     diagnosis = diagnose_job(session, has_perf)
-    is_unstable = platform.machine() == "aarch64" and scenario in UNSTABLE_AARCH64_SCENARIOS
-    if is_unstable and diagnosis["verdict"] == "undetermined":
-        pytest.xfail("a known issue on aarch64")
-    if scenario == "tested_request" and verdict == "hung" and "counts its retries" in diagnosis["summary"]:
-        pytest.xfail("a known race: journal/bugs/counting_poller_is_undetermined.md")
     assert re.fullmatch(verdict, diagnosis["verdict"])
-    assert [suspect["members"] for suspect in diagnosis["suspects"][:1]] == ([culprits] if culprits else [])
+    if culprits:
+        assert diagnosis["suspects"][0]["members"] == culprits
+    assert bool(diagnosis["unobserved"]) == (diagnosis["verdict"] == "stalled")
     lines = source.read_text().splitlines()
     numbers = [number for number, line in enumerate(lines, 1) if line.endswith(f" at {scenario}")]
     if platform.machine() == "aarch64" and scenario == "inherited_lock":
         # `flock` keeps its return address in a register that /proc does not show.
         assert "[unknown function]" in diagnosis["suspects"][0]["frames"]
-    elif numbers and not is_undecidable:
+    elif numbers:
         frames = "\n".join(diagnosis["suspects"][0]["frames"])
         assert set(map(int, re.findall(rf"{source.name}:(\d+)", frames))) & set(numbers)
 
@@ -193,8 +177,11 @@ def check_mpi_job(session, tmp_path, scenario, implementation, has_perf):
     source, program = PROGRAM_DIRECTORY / "mpi_scenarios.c", tmp_path / "scenarios"
     options = ["-g", "-O2", "-fno-optimize-sibling-calls", "-pthread"]
     build_program(program, f"mpicc.{implementation}", *options, source, "-lm")
+    verdict, culprits = MPI_SCENARIOS[scenario]
+    if implementation == "mpich" and scenario in INTERRUPTIBLE_SCENARIOS:
+        verdict = "stalled"
     with run_mpi_job(implementation, RANK_COUNT, program, [str(program), scenario, str(tmp_path)]):
-        check_diagnosis(session, tmp_path, source, scenario, MPI_SCENARIOS[scenario], has_perf)
+        check_diagnosis(session, tmp_path, source, scenario, (verdict, culprits), has_perf)
 
 
 @pytest.mark.parametrize("implementation", ["openmpi", "mpich"])
@@ -214,27 +201,22 @@ def test_mpi_job_without_perf(session, tmp_path, scenario, implementation):
 
 
 @pytest.mark.parametrize(
-    ("scenario", "has_perf", "verdict"),
+    ("scenario", "verdict"),
     [
-        ("spinning_calls", True, "progressing"),
-        ("spinning_calls", False, "undetermined"),
-        ("sleeping_calls", True, "progressing"),
-        ("sleeping_calls", False, "undetermined"),
-        ("one_transfer", True, NOT_HUNG),
-        ("one_call", True, "hung"),
-        ("one_call", False, "hung"),
-        ("timed_waits", True, "hung"),
-        ("timed_waits_until_deadline", True, "undetermined"),
+        ("spinning_calls", NOT_HUNG),
+        ("sleeping_calls", NOT_HUNG),
+        ("one_transfer", "progressing"),
+        ("one_call", "stalled"),
+        ("timed_waits", "stalled"),
+        ("timed_waits_until_deadline", "stalled"),
     ],
 )
 @run_in_pid_namespace
-def test_mock_transport(session, tmp_path, scenario, has_perf, verdict):
+def test_mock_transport(session, tmp_path, scenario, verdict):
     source, program = PROGRAM_DIRECTORY / "mock_transport.cpp", tmp_path / "rank"
     build_program(program, "g++", "-g", "-O2", "-fno-optimize-sibling-calls", source)
-    if scenario in UNDECIDABLE_SCENARIOS:
-        verdict = "undetermined"
     with run_target(program, scenario, job="job"):
-        assert re.fullmatch(verdict, diagnose_job(session, has_perf)["verdict"])
+        assert re.fullmatch(verdict, diagnose_job(session, has_perf=True)["verdict"])
 
 
 @pytest.mark.parametrize("scenario", SOCKET_SCENARIOS)

@@ -158,24 +158,4 @@ std::optional<uint64_t> decode_stub(const std::array<uint8_t, kStubBytes>& code,
   return (page_number << 12) + load.get_unsigned(10, 12) * 8;
 }
 
-bool is_cycle_counter_read(const std::array<uint8_t, kMaxInstructionBytes>& code) {
-  // MRS of CNTPCT_EL0, CNTVCT_EL0 or their self-synchronized forms.
-  return code[3] == 0xd5 && code[2] == 0x3b && code[1] == 0xe0 && code[0] >= 0x20;
-}
-
-std::optional<uint64_t> decode_call_number(const std::array<uint8_t, kMaxInstructionBytes>& code) {
-  uint32_t word = 0;
-  std::memcpy(&word, code.data(), sizeof(word));
-  // MOVZ without a shift, to register 0 or 8.
-  return (word & 0x7fe00017) == 0x52800000 ? std::optional<uint64_t>(word >> 5 & 0xffff) : std::nullopt;
-}
-
-bool is_system_call(const std::array<uint8_t, kMaxInstructionBytes>& code) {
-  return code[3] == 0xd4 && code[2] == 0 && code[1] == 0 && code[0] == 1;  // SVC #0
-}
-
-// Linux single-steps the instruction at a breakpoint. A step over SVC ends with a fatal SIGTRAP, and a ptrace
-// detach during a step leaves the thread's breakpoints disabled: journal/emulated-tests.md.
-bool has_transparent_breakpoints() { return false; }
-
 }  // namespace tgfs::arch

@@ -263,26 +263,4 @@ std::optional<uint64_t> decode_stub(const std::array<uint8_t, kStubBytes>& code,
   return jump && jump->kind == kJumpSlot ? std::optional<uint64_t>(jump->value) : std::nullopt;
 }
 
-bool is_cycle_counter_read(const std::array<uint8_t, kMaxInstructionBytes>& code) {
-  // `rdtsc; mov $N, %edx` keeps only 32 bits, too few for a deadline. It is the jitter of glibc's mutex.
-  if (code[0] == 0x0f && code[1] == 0x31 && code[2] == 0xba) return false;
-  // rdtsc, rdpmc and rdtscp.
-  return code[0] == 0x0f && (code[1] == 0x31 || code[1] == 0x33 || (code[1] == 0x01 && code[2] == 0xf9));
-}
-
-std::optional<uint64_t> decode_call_number(const std::array<uint8_t, kMaxInstructionBytes>& code) {
-  // `mov $N` to eax or edi, or to rax or rdi.
-  const bool is_wide = code[0] == 0x48 && code[1] == 0xc7 && (code[2] == 0xc0 || code[2] == 0xc7);
-  if (!is_wide && code[0] != 0xb8 && code[0] != 0xbf) return std::nullopt;
-  uint32_t number = 0;
-  std::memcpy(&number, &code[is_wide ? 3 : 1], sizeof(number));
-  return number;
-}
-
-bool is_system_call(const std::array<uint8_t, kMaxInstructionBytes>& code) {
-  return code[0] == kSystemCallCode[0] && code[1] == kSystemCallCode[1];
-}
-
-bool has_transparent_breakpoints() { return true; }
-
 }  // namespace tgfs::arch

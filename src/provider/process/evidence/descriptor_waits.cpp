@@ -2,7 +2,6 @@
 
 #include <absl/strings/str_split.h>
 #include <sys/stat.h>
-#include <sys/xattr.h>
 
 #include <algorithm>
 #include <set>
@@ -19,6 +18,7 @@ using evidence::WaitKind;
 
 constexpr size_t kMaxPeerLookupCount = 256;
 constexpr size_t kMaxHolderCount = 64;
+constexpr size_t kMaxDescriptorCount = 16384;
 
 bool is_wakeup_channel(const Wait& wait) {
   return wait.peer.kind == Peer::Kind::kSelf && wait.object.empty();
@@ -33,7 +33,9 @@ int get_relevance(const Wait& wait) {
   return is_wakeup_channel(wait) ? 1 : 4;
 }
 
-bool is_in_job(const Peer& peer) { return peer.kind > Peer::Kind::kSelf; }
+std::string read_descriptor_link(const Process& process, pid_t thread_id, int number) {
+  return process.read_link(fmt::format("task/{}/fd/{}", thread_id, number));
+}
 
 // Returns the descriptions of the locks for which `waiter_pid` waits, which is -1 for F_OFD_SETLKW. In
 // /proc/locks, the lines of the waiters follow that of the lock, and have `->` after the number.
@@ -100,9 +102,7 @@ MeasuredWait describe_descriptor(const Process& process, pid_t thread_id, int nu
   if (target.starts_with("socket:")) {
     const auto sockets = sources.get_sockets();
     if (sockets->contains(target)) return describe_socket(process.get_pid(), sockets->at(target), sources);
-    std::string protocol(32, '\0');
-    getxattr(descriptor.get_path("fd").c_str(), "system.sockprotoname", protocol.data(), protocol.size());
-    return {{.kind = WaitKind::kSocket}, 0, protocol.starts_with("TCP")};
+    return {{.kind = WaitKind::kSocket}};
   }
   // The cached type suffices, so this does not wait for a file server.
   struct statx status {};
@@ -126,43 +126,27 @@ MeasuredWait describe_descriptors(const Process& process, pid_t thread_id, std::
   Wait wait{.kind = numbers.empty() ? WaitKind::kSleep : WaitKind::kEvent};
   uint64_t byte_count = 0;
   uint64_t queued_byte_count = 0;
-  bool has_unknown_count = false;
   std::optional<uint64_t> timeout_ms;
-  bool awaits_alarm = false;
-  bool has_outside_peer = false;
   EvidenceSources part_sources = sources;
   for (size_t index = 0; index < std::min(numbers.size(), kMaxDescriptorCount); ++index) {
     part_sources.finds_holders &= index < kMaxPeerLookupCount;
     const MeasuredWait part = describe_descriptor(process, thread_id, numbers[index], part_sources);
     byte_count += part.byte_count;
     queued_byte_count += part.queued_byte_count;
-    has_unknown_count |= part.has_unknown_count;
     if (get_relevance(part) > get_relevance(wait)) wait = part;
-    has_outside_peer |= part.kind != WaitKind::kEvent && !is_in_job(part.peer) && !is_wakeup_channel(part);
     if (part.kind != WaitKind::kEvent) continue;
-    // The targets of an epoll descriptor, the signals of a signalfd, or the remaining time of a timerfd.
+    // The targets of an epoll descriptor, or the remaining time of a timerfd.
     const std::string text =
         process.read_thread_file(thread_id, fmt::format("fdinfo/{}", numbers[index])).value_or("");
     for (std::string_view line : split_fields(text, '\n')) {
-      has_outside_peer |= line.starts_with("inotify ");
       if (consume_prefix(line, "tfd:"))
         numbers.push_back(static_cast<int>(parse_leading_number(trim_text(line))));
-      if (consume_prefix(line, "sigmask:\t"))
-        awaits_alarm |= (parse_leading_number(line, 16) & get_signal_bit(SIGALRM)) != 0;
       if (consume_prefix(line, "it_value: (") && line != "0, 0)")
         timeout_ms = std::min(timeout_ms.value_or(UINT64_MAX), 1000 * (parse_leading_number(line) + 1));
     }
   }
   wait.timeout_ms = timeout_ms;
-  MeasuredWait result{wait, byte_count, has_unknown_count,
-                      awaits_alarm || numbers.size() > kMaxDescriptorCount};
-  result.queued_byte_count = queued_byte_count;
-  result.has_outside_peer = has_outside_peer && is_in_job(wait.peer);
-  return result;
-}
-
-std::string read_descriptor_link(const Process& process, pid_t thread_id, int number) {
-  return process.read_link(fmt::format("task/{}/fd/{}", thread_id, number));
+  return {wait, byte_count, queued_byte_count};
 }
 
 Wait describe_file_lock(const Process& process, pid_t thread_id, int number, bool is_ofd_lock,

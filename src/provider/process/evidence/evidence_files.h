@@ -42,9 +42,6 @@ class ProgressTracker {
   LruCache<uint64_t, Baseline> baselines_{256};
 };
 
-// What an observed process is to a rank, by decreasing certainty that it works for it. See evidence::Thread.
-enum class Relation : uint8_t { kDescendant, kOrphan, kUncertainOrphan, kUnconnected };
-
 // One open `evidence` file. It observes a process and its descendants from its first read on.
 class EvidenceReader : public std::enable_shared_from_this<EvidenceReader> {
  public:
@@ -56,9 +53,7 @@ class EvidenceReader : public std::enable_shared_from_this<EvidenceReader> {
 
   const std::shared_ptr<std::mutex> mutex_ = std::make_shared<std::mutex>();
   ProcessObserver observer_;
-  bool has_read_ = false;
-  std::set<Relation> changed_relations_;    // Such a process has started or exited since the first read.
-  std::map<uint64_t, Relation> relations_;  // Of `children_`.
+  std::set<uint64_t> orphan_keys_;  // Of `children_`.
   // By process key, which is the order of their start. Null for one that could not be read.
   std::map<uint64_t, std::unique_ptr<ProcessObserver>> children_;
 };

@@ -1,24 +1,29 @@
 #include "provider/process/evidence/state_history.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cmath>
 #include <ctime>
-#include <utility>
 
 namespace tgfs::process {
 namespace {
 
+using Seconds = std::chrono::duration<double>;
+
 constexpr size_t kMaxWordCount = 8192;
 constexpr size_t kMinReferenceCount = 4;  // A loop can poll with several calls.
 constexpr size_t kMaxDigestCount = 1024;
+constexpr size_t kMaxSeriesCount = 512;
+constexpr size_t kMaxValueCount = 32;  // Of one series.
 // A cycle of a few hundred states recurs within this many samples.
 constexpr size_t kRecentSampleCount = 32;
-constexpr uint64_t kMaxClockLagSeconds = 10;
-constexpr uint32_t kMaxUncomparedRoundCount = 3;
+constexpr size_t kNodeBytes = 96;
 
 // Returns the difference of two integers, in either half of the word or as doubles, or 0 for other values.
-int64_t subtract_counters(uint64_t later, uint64_t earlier) {
+int64_t subtract_integers(uint64_t later, uint64_t earlier) {
   const auto is_whole = [](double value) {
     return std::abs(value) >= 1 && std::abs(value) < 0x1p52 && value == std::trunc(value);
   };
@@ -29,154 +34,191 @@ int64_t subtract_counters(uint64_t later, uint64_t earlier) {
   return step > -(int64_t{1} << 40) && step < int64_t{1} << 40 ? step : 0;
 }
 
-bool is_near_second(uint64_t value, uint64_t second) {
-  return value + kMaxClockLagSeconds - second <= 2 * kMaxClockLagSeconds;
+// Whether `value` is the current second of the real or the monotonic clock.
+bool is_current_second(uint64_t value) {
+  constexpr uint64_t kMaxLagSeconds = 10;
+  const uint64_t uptime = Clock::now().time_since_epoch() / std::chrono::seconds(1);
+  return std::ranges::any_of(
+      std::array<uint64_t, 2>{uptime, static_cast<uint64_t>(std::time(nullptr))},
+      [&](uint64_t now) { return value + kMaxLagSeconds - now <= 2 * kMaxLagSeconds; });
 }
 
-// Whether `words[index]` is `time` in seconds or nanoseconds, or the fraction of such a second. `other_value`
-// is that of the same word at `other_time`.
-bool is_current_time(std::span<const StateWord> words, size_t index, TimePoint time, uint64_t other_value,
-                     TimePoint other_time) {
-  const auto get_uptime = [](TimePoint point) {
-    return static_cast<uint64_t>(point.time_since_epoch() / std::chrono::seconds(1));
-  };
-  const uint64_t uptime = get_uptime(time);
-  const uint64_t now = static_cast<uint64_t>(std::time(nullptr)) - (get_uptime(Clock::now()) - uptime);
-  const auto is_clock_offset = [&](const StateWord& word) {
-    return is_near_second(word.value, now - uptime);
-  };
-  const auto is_second = [&](uint64_t value) {
-    return is_near_second(value, now) || is_near_second(value, uptime);
-  };
-  const uint64_t value = words[index].value;
-  // A counter can pass the uptime, but not at the rate of a clock.
-  if (is_near_second(value, uptime))
-    return other_value == 0 || is_near_second(other_value, get_uptime(other_time));
-  if (is_second(value) || is_clock_offset(words[index])) return true;
-  if (value >= std::nano::den) return is_second(value / std::nano::den);
-  // libevent keeps microseconds without their second, shortly before the offset between the two clocks.
-  const std::span neighbors = words.subspan(std::max<size_t>(index, 1) - 1);
-  return is_second(neighbors.front().value) ||
-         std::ranges::any_of(neighbors.first(std::min<size_t>(neighbors.size(), 8)), is_clock_offset);
+// Whether `word` of `sample` is a part of a current `timespec`.
+bool is_current_time(const StateWord& word, const StateSample& sample) {
+  return is_current_second(word.value) || (word.value < std::nano::den && &word != sample.words.data() &&
+                                           is_current_second((&word - 1)->value));
 }
 
-// Whether two doubles differ by the time between their samples, in seconds or a smaller unit.
-bool is_elapsed_time(uint64_t value, uint64_t earlier_value, const StateSample& later,
+// Whether `word` of `later` has changed by the time since `earlier`, in seconds or a smaller unit.
+bool is_elapsed_time(const StateWord& word, uint64_t earlier_value, const StateSample& later,
                      const StateSample& earlier) {
-  if (!later.max_age || !earlier.max_age) return false;
-  using Seconds = std::chrono::duration<double>;
   const double seconds = Seconds(later.time - earlier.time).count();
-  const double tolerance = Seconds(std::max(*later.max_age, *earlier.max_age)).count() + seconds / 10;
-  const double difference = std::abs(std::bit_cast<double>(value) - std::bit_cast<double>(earlier_value));
+  const double tolerance = Seconds(std::max(later.max_age, earlier.max_age)).count() + seconds / 10;
+  const int64_t step = subtract_integers(word.value, earlier_value);
+  const double difference =
+      std::abs(step != 0 ? static_cast<double>(step)
+                         : std::bit_cast<double>(word.value) - std::bit_cast<double>(earlier_value));
   return std::ranges::any_of(std::array{1.0, 1e3, 1e6, 1e9}, [&](double units_per_second) {
+    // A count of steps can grow by one in a second.
+    if (units_per_second == 1.0 && step != 0) return false;
     return difference / units_per_second > seconds / 2 &&
            std::abs(difference / units_per_second - seconds) <= tolerance;
   });
 }
 
-// A register that only one of the samples knows is skipped.
-Change compare_samples(const StateSample& earlier, const StateSample& later,
-                       std::span<const StateWord> later_words) {
+// Calls `visit` with the index in `earlier` of each word of `later`. Skips a register that only one knows.
+void pair_words(const StateSample& earlier, const StateSample& later,
+                absl::FunctionRef<void(size_t, const StateWord&)> visit) {
+  size_t index = 0;
+  for (const StateWord& word : later.words) {
+    // Words with one key, such as the items of a dictionary with objects as its keys, are paired in order.
+    while (index < earlier.words.size() && earlier.words[index].key < word.key) ++index;
+    if (index < earlier.words.size() && earlier.words[index].key == word.key) visit(index++, word);
+  }
+}
+
+Change compare_samples(const StateSample& earlier, const StateSample& later) {
   Change change = Change::kNone;
   int64_t counter_step = 0;  // The copies of one counter have equal steps.
-  int64_t frame_step = 0;
-  auto next = earlier.words.begin();
-  for (const StateWord& word : later_words) {
-    // Words with one key, such as the items of a dictionary with objects as its keys, are paired in order.
-    while (next != earlier.words.end() && next->key < word.key) ++next;
-    if (next == earlier.words.end() || next->key != word.key) continue;
-    const auto match = next++;
-    if (match->value == word.value) continue;
-    const bool is_flag =
-        word.is_global && (word.value ^ match->value) == 1 && static_cast<uint32_t>(word.value) <= 1;
-    // libevent caches the time only during a poll, and then clears it.
-    const bool is_time = word.value == 0 ? is_current_time(earlier.words, match - earlier.words.begin(),
-                                                           earlier.time, 0, later.time)
-                                         : is_current_time(later_words, &word - later_words.data(),
-                                                           Clock::now(), match->value, earlier.time);
-    if (is_flag || is_time) {
-      change = std::max(change, Change::kClocks);
-      continue;
-    }
-    const int64_t step = std::abs(subtract_counters(word.value, match->value));
-    if (step == 0 && is_elapsed_time(word.value, match->value, later, earlier)) {
-      change = std::max(change, Change::kCounter);
-      continue;
-    }
+  pair_words(earlier, later, [&](size_t index, const StateWord& word) {
+    const uint64_t earlier_value = earlier.words[index].value;
+    if (earlier_value == word.value || is_current_time(word, later)) return;
+    const int64_t step = std::abs(subtract_integers(word.value, earlier_value));
     if (counter_step == 0) counter_step = step;
-    if (frame_step == 0 && !word.is_global) frame_step = step;
-    if (step == 0 || (!word.is_global && step != frame_step)) return Change::kOther;
-    change = std::max(change, step == counter_step ? Change::kCounter : Change::kGlobalIntegers);
-  }
+    change = std::max(change, step != 0 && step == counter_step ? Change::kCounter : Change::kValues);
+  });
   return change;
+}
+
+bool have_different_rates(const ValueHistory::Counter& fast, const ValueHistory::Counter& slow) {
+  // Samples at different positions cover different times.
+  constexpr double kMinDistance = 32;
+  return fast.position == slow.position ? fast.distance > 1.1 * slow.distance
+                                        : slow.distance >= kMinDistance && fast.rate > 2 * slow.rate;
 }
 
 }  // namespace
 
-void StateHistory::start_round(uint32_t round) {
-  for (auto& [position, reference] : references_) {
-    if (reference.initial_change == Change::kUnknown)
-      reference.initial_change = reference.round == first_round_ ? Change::kNone : last_change_;
-  }
-  if (!first_round_) first_round_ = last_compared_round_ = round;
-  last_round_ = round;
-  last_change_ = Change::kUnknown;
-}
-
-void StateHistory::add_sample(uint32_t round, StateSample sample) {
-  if (!first_round_ || round != last_round_) start_round(round);
-  if (round != first_round_) ++later_sample_count_;
-  std::vector<StateWord> compared_words(sample.words.begin() + std::ptrdiff_t(sample.cyclic_word_count),
-                                        sample.words.end());
-  for (auto* words : {&sample.words, &compared_words})
-    std::ranges::stable_sort(*words, {}, [](const StateWord& word) -> uint64_t { return word.key; });
-
-  const uint64_t digest = digest_values(std::span(sample.words)) + sample.position;
-  if (const auto origin = first_rounds_.find(digest); origin != first_rounds_.end()) {
-    record_match(origin->second, Change::kNone);
-    if (origin->second == first_round_ && round != first_round_) last_change_ = Change::kNone;
-  }
-  if (first_rounds_.size() < kMaxDigestCount) first_rounds_.emplace(digest, round);
-
-  if (const auto entry = references_.find(sample.position); entry != references_.end()) {
-    const Reference& reference = entry->second;
-    const Change change = compare_samples(reference.sample, sample, compared_words);
-    record_match(reference.round, change);
-    has_other_change_ |= change == Change::kOther;
-    if (reference.initial_change == Change::kUnknown) return;
-    last_change_ = std::min(last_change_, std::max(change, reference.initial_change));
-    if (std::max(change, reference.initial_change) < Change::kOther) last_match_number_ = later_sample_count_;
-    last_compared_round_ = round;
-  } else if (word_count_ < kMaxWordCount || references_.size() < kMinReferenceCount) {
+const ReferenceSamples::Reference* ReferenceSamples::find_or_add(uint32_t round, StateSample& sample) {
+  std::ranges::stable_sort(sample.words, {}, &StateWord::key);
+  if (const auto entry = references_.find(sample.position); entry != references_.end()) return &entry->second;
+  if (word_count_ < kMaxWordCount || references_.size() < kMinReferenceCount) {
     word_count_ += sample.words.size() + 1;
     references_[sample.position] = {round, sample};
   }
+  return nullptr;
 }
 
-void StateHistory::record_match(uint32_t earlier_round, Change change) {
-  // Within one round, the thread may have executed nothing between two samples.
-  if (earlier_round == last_round_) return;
-  if (change < Change::kOther && 2 * earlier_round <= *first_round_ + last_round_)
-    match_numbers_[static_cast<size_t>(change)] = later_sample_count_;
+size_t ReferenceSamples::count_bytes() const {
+  return word_count_ * sizeof(StateWord) + references_.size() * kNodeBytes;
 }
 
-Change StateHistory::get_change(bool is_busy) const {
-  if (!is_busy) {
-    const uint32_t uncompared_count = last_round_ - last_compared_round_;
-    const bool has_left = uncompared_count >= kMaxUncomparedRoundCount && 4 * uncompared_count > last_round_;
-    return has_left ? Change::kOther : last_change_;
+bool RecurrenceHistory::add_sample(uint32_t round, StateSample sample) {
+  if (!first_round_) first_round_ = round;
+  if (round != first_round_) ++later_sample_count_;
+  bool is_new = true;
+  Position unlisted;
+  Position& position = positions_.size() < kMaxDigestCount || positions_.contains(sample.position)
+                           ? positions_[sample.position]
+                           : unlisted;
+  if (round != first_round_) ++position.sample_count;
+  const auto record_match = [&](uint32_t earlier_round, Change change) {
+    if (change == Change::kValues) return;
+    is_new = false;
+    // Within one round, the thread may have executed nothing between two samples.
+    if (earlier_round == round) return;
+    position.change = std::min(position.change, change);
+    if (2 * earlier_round <= *first_round_ + round) match_numbers_[change] = later_sample_count_;
+  };
+  if (const auto* reference = references_.find_or_add(round, sample))
+    record_match(reference->round, compare_samples(reference->sample, sample));
+  const uint64_t digest = digest_values(std::span(sample.words)) + sample.position;
+  if (const auto origin = first_rounds_.find(digest); origin != first_rounds_.end())
+    record_match(origin->second, Change::kNone);
+  if (first_rounds_.size() < kMaxDigestCount) first_rounds_.emplace(digest, round);
+  return is_new;
+}
+
+Change RecurrenceHistory::get_change() const {
+  // At some positions, as between the items of a generator, a sample lacks the changing variables.
+  Change frequent_change = Change::kNone;
+  for (const auto& [key, position] : positions_) {
+    if (position.sample_count >= kRecentSampleCount)
+      frequent_change = std::max(frequent_change, position.change);
   }
-  for (const Change change : {Change::kNone, Change::kClocks, Change::kCounter, Change::kGlobalIntegers}) {
-    const size_t number = match_numbers_[static_cast<size_t>(change)];
-    if (number > 0 && number + 2 * kRecentSampleCount > later_sample_count_) return change;
-    if (later_sample_count_ < kRecentSampleCount) return Change::kUnknown;
+  for (const auto& [change, number] : match_numbers_) {
+    if (change == Change::kCounter && later_sample_count_ < kRecentSampleCount) break;
+    if (number + 2 * kRecentSampleCount > later_sample_count_) return std::max(change, frequent_change);
   }
-  return Change::kOther;
+  return later_sample_count_ < kRecentSampleCount ? Change::kUnknown : Change::kValues;
 }
 
-size_t StateHistory::count_bytes() const {
-  constexpr size_t kNodeBytes = 96;
-  return word_count_ * sizeof(StateWord) + (first_rounds_.size() + references_.size()) * kNodeBytes;
+size_t RecurrenceHistory::count_bytes() const {
+  return references_.count_bytes() + (positions_.size() + first_rounds_.size()) * kNodeBytes;
+}
+
+void ValueHistory::add_sample(uint32_t round, StateSample sample) {
+  const auto* reference = references_.find_or_add(round, sample);
+  if (reference == nullptr) return;
+  has_comparison_ |= reference->round != round;
+  pair_words(reference->sample, sample, [&](size_t index, const StateWord& word) {
+    const uint64_t first_value = reference->sample.words[index].value;
+    auto entry = series_.find({sample.position, index});
+    if (entry == series_.end()) {
+      if (word.value == first_value || series_.size() == kMaxSeriesCount) return;
+      entry = series_.emplace(std::pair(sample.position, index), Series{{first_value}, first_value}).first;
+    }
+    Series& series = entry->second;
+    series.duration = sample.time - reference->sample.time;
+    if (word.value == series.last_value) return;
+    const int64_t step = subtract_integers(word.value, series.last_value);
+    series.last_value = word.value;
+    ++series.change_count;
+    series.has_recurred |= std::ranges::count(series.values, word.value) > 0;
+    if (series.values.size() < kMaxValueCount) series.values.push_back(word.value);
+    if (is_current_time(word, sample) || is_elapsed_time(word, first_value, sample, reference->sample))
+      ++series.clock_count;
+    // A double that counts from 0 is whole only from its second value on.
+    series.is_integer = step != 0 && (series.is_integer || (series.change_count == 2 && first_value == 0));
+    if (step != 0) (step > 0 ? series.has_increased : series.has_decreased) = true;
+  });
+}
+
+std::vector<ValueHistory::Counter> ValueHistory::list_counters(uint32_t min_change_count) const {
+  std::vector<Counter> counters;
+  for (const auto& [key, series] : series_) {
+    if (!series.is_counter() || series.change_count < min_change_count) continue;
+    const auto distance =
+        static_cast<double>(std::abs(subtract_integers(series.last_value, series.values[0])));
+    if (distance > 0) counters.push_back({key.first, distance, distance / Seconds(series.duration).count()});
+  }
+  return counters;
+}
+
+Change ValueHistory::get_change(uint32_t min_change_count, std::span<const Counter> other_counters) const {
+  for (const auto& [key, series] : series_) {
+    if (!series.is_clock() && !series.is_integer && !series.has_recurred &&
+        series.change_count >= min_change_count)
+      return Change::kValues;
+  }
+  std::vector<Counter> counters = list_counters(min_change_count);
+  counters.insert(counters.end(), other_counters.begin(), other_counters.end());
+  for (const Counter& fast : counters) {
+    if (std::ranges::any_of(counters, [&](const Counter& slow) { return have_different_rates(fast, slow); }))
+      return Change::kValues;
+  }
+  if (!has_comparison_) return Change::kUnknown;
+  if (!counters.empty()) return Change::kCounter;
+  return series_.empty() ? Change::kNone : Change::kCyclic;
+}
+
+size_t ValueHistory::count_irregular_words() const {
+  return std::ranges::count_if(
+      series_, [](const auto& entry) { return !entry.second.is_clock() && !entry.second.is_counter(); });
+}
+
+size_t ValueHistory::count_bytes() const {
+  return references_.count_bytes() + series_.size() * (kNodeBytes + kMaxValueCount * sizeof(uint64_t));
 }
 
 }  // namespace tgfs::process

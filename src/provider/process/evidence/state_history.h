@@ -1,7 +1,6 @@
 // Compares the samples of a thread's state with its earlier ones.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -15,60 +14,104 @@ namespace tgfs::process {
 
 // A register, a word of memory or a Python variable.
 struct StateWord {
-  uint64_t key : 63;       // Identifies it in every sample with the same position.
-  uint64_t is_global : 1;  // It is outside the frames, and so may be a library's own flag.
+  uint64_t key;  // Identifies it in every sample with the same position.
   uint64_t value;
 };
 
 struct StateSample {
   uint64_t position = 0;  // A digest of the instruction and of its callers.
   std::vector<StateWord> words;
-  size_t cyclic_word_count = 0;  // This many leading words are known to recur, so they are not compared.
   TimePoint time;
-  std::optional<Duration> max_age;  // Of the words, if the thread is in a wait with a timeout.
+  Duration max_age{};  // Of the words: the timeout of the thread's wait.
 };
 
-// The difference between two samples with one position. kClocks includes global flags.
-enum class Change : uint8_t { kNone, kClocks, kCounter, kGlobalIntegers, kOther, kUnknown };
+enum class Change : uint8_t {
+  kUnknown,  // Too few samples are comparable.
+  kNone,
+  kCyclic,   // Only clocks, and words that return to earlier values.
+  kCounter,  // Also integers that move in one direction at one rate, as a count of retries does.
+  kValues    // Results of a computation.
+};
 
-// Keeps a digest of each sample, and the words of the first sample at each position, up to fixed limits.
-class StateHistory {
+// The first sample at each position, up to fixed limits.
+class ReferenceSamples {
  public:
-  // `round` never decreases.
-  void add_sample(uint32_t round, StateSample sample);
-
-  // For a thread that mostly waits, returns the least change from the first round to the last. The samples of
-  // a busy thread are at random points of its loop, so any recent one is compared with the first half.
-  Change get_change(bool is_busy) const;
-  size_t get_distinct_state_count() const { return first_rounds_.size(); }
-  size_t get_later_sample_count() const { return later_sample_count_; }
-  // Returns the number of samples since the last one with a change below Change::kOther.
-  size_t get_unmatched_sample_count() const { return later_sample_count_ - last_match_number_; }
-  // Whether any two samples at one position had Change::kOther.
-  bool has_other_change() const { return has_other_change_; }
-  size_t count_bytes() const;
-
- private:
   struct Reference {
     uint32_t round;
     StateSample sample;
-    Change initial_change = Change::kUnknown;  // From the first round to `round`.
   };
 
-  void start_round(uint32_t round);
-  void record_match(uint32_t earlier_round, Change change);
+  // Sorts the words of `sample`. Returns null if its position is new.
+  const Reference* find_or_add(uint32_t round, StateSample& sample);
+  size_t count_bytes() const;
 
-  std::map<uint64_t, Reference> references_;   // By position.
-  std::map<uint64_t, uint32_t> first_rounds_;  // By the digest of a sample.
+ private:
+  std::map<uint64_t, Reference> references_;
   size_t word_count_ = 0;
+};
+
+// For samples at random instructions of a computation. An endless loop returns to its earlier states.
+class RecurrenceHistory {
+ public:
+  // `round` never decreases. Returns whether the state differs from all earlier ones by more than a counter.
+  bool add_sample(uint32_t round, StateSample sample);
+  // Returns the least change from the first half of the rounds to any recent sample, or the larger one of a
+  // position with many samples.
+  Change get_change() const;
+  size_t count_bytes() const;
+
+ private:
+  struct Position {
+    size_t sample_count = 0;
+    Change change = Change::kValues;  // The least since an earlier round.
+  };
+
+  ReferenceSamples references_;
+  std::map<uint64_t, Position> positions_;
+  std::map<uint64_t, uint32_t> first_rounds_;  // By the digest of a sample.
   std::optional<uint32_t> first_round_;
-  uint32_t last_round_ = 0;
-  uint32_t last_compared_round_ = 0;  // The last one that had a position of the first.
-  Change last_change_ = Change::kUnknown;
-  size_t later_sample_count_ = 0;          // After the first round.
-  std::array<size_t, 4> match_numbers_{};  // By Change, `later_sample_count_` at the last such match.
-  size_t last_match_number_ = 0;
-  bool has_other_change_ = false;
+  size_t later_sample_count_ = 0;           // After the first round.
+  std::map<Change, size_t> match_numbers_;  // `later_sample_count_` at the last match with this change.
+};
+
+// For samples at a few fixed positions, such as the waits of a loop. Follows the values of each word.
+class ValueHistory {
+ public:
+  struct Counter {
+    uint64_t position;
+    double distance;
+    double rate;  // In a second.
+  };
+
+  // `round` never decreases.
+  void add_sample(uint32_t round, StateSample sample);
+  // A word with fewer than `min_change_count` changes counts as cyclic. `other_counters` are compared with
+  // those of this history.
+  Change get_change(uint32_t min_change_count, std::span<const Counter> other_counters = {}) const;
+  std::vector<Counter> list_counters(uint32_t min_change_count) const;
+  // Returns the number of words that have changed, and are neither clocks nor counters.
+  size_t count_irregular_words() const;
+  size_t count_bytes() const;
+
+ private:
+  struct Series {
+    std::vector<uint64_t> values;  // The first distinct ones.
+    uint64_t last_value = 0;
+    uint32_t change_count = 0;
+    uint32_t clock_count = 0;  // The changes that fit a clock.
+    Duration duration{};
+    bool has_recurred = false;
+    bool is_integer = true;
+    bool has_increased = false;
+    bool has_decreased = false;
+
+    bool is_clock() const { return 2 * clock_count >= change_count; }
+    bool is_counter() const { return !is_clock() && is_integer && has_increased != has_decreased; }
+  };
+
+  ReferenceSamples references_;
+  std::map<std::pair<uint64_t, size_t>, Series> series_;  // By position, and index in its reference.
+  bool has_comparison_ = false;
 };
 
 template <typename Value>

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/common/communication_frames.h"
+#include "provider/process/evidence/page_sample.h"
 #include "provider/python/state_leaves.h"
 #include "provider/symbols/stack_text.h"
 
@@ -12,7 +13,7 @@ namespace tgfs::process {
 namespace {
 
 constexpr uint64_t kSampledStackBytes = 32 << 10;
-constexpr uint64_t kReturnedFrameBytes = 72 << 10;
+constexpr uint64_t kReturnedFrameBytes = 256 << 10;
 constexpr uint64_t kRedZoneBytes = 128;  // A leaf function can keep variables below the stack pointer.
 constexpr uint64_t kPythonStackBytes = 16 << 10;  // A chunk of interpreter frames.
 // In glibc's `struct pthread`, from the list of robust mutexes to the end of the area that rseq updates.
@@ -23,8 +24,10 @@ const re2::LazyRE2 kThreadRuntimeName{"^lib(gomp|omp|iomp5|nvomp|tbb)[.-]"};
 const re2::LazyRE2 kSystemLibraryName{
     "^(lib(c|m|pthread|rt|gcc_s|gfortran|ifcore|ffi|(std)?c\\+\\+)[.-]|libpython|ld-|vdso|(_.*|select)\\."
     "cpython-)"};
+const re2::LazyRE2 kMpiLibraryName{
+    "^(mca_|lib(mpi|open-(pal|rte)|pmi|prrte|mca_common|event|uc[mpst]|fabric|psm|ibverbs|rdmacm|hcoll))"};
 const re2::LazyRE2 kInstalledLibraryPath{"/lib(64)?/.*\\.so"};
-const re2::LazyRE2 kPythonPackagePath{"/(?:site|dist)-packages/([^/]*)"};
+const re2::LazyRE2 kPythonPackagePath{"/(?:site|dist)-packages/"};
 const re2::LazyRE2 kPythonLibraryPath{"/python3\\.|^<frozen"};
 
 CodeOrigin classify_python_file(const std::string& path) {
@@ -35,7 +38,6 @@ CodeOrigin classify_python_file(const std::string& path) {
 std::vector<FrameSample> sample_python_frames(python::ObjectReader& reader, const python::Stack& stack) {
   std::vector<FrameSample> samples(stack.frames.size());
   size_t value_count = 0;
-  std::optional<std::string> innermost_package;
   for (size_t index = samples.size(); index-- > 0;) {
     const python::Frame& frame = stack.frames[index];
     FrameSample& sample = samples[index];
@@ -43,39 +45,28 @@ std::vector<FrameSample> sample_python_frames(python::ObjectReader& reader, cons
     // The offset of a call changes when the interpreter specializes it.
     sample.instruction = frame.code->address + (uint64_t(frame.line.value_or(0)) << 48);
     sample.is_interpreted = true;
-    sample.is_event_loop = frame.code->file.find("/asyncio/") != std::string::npos;
-    sample.is_awaited_at_exit = python::starts_awaited_thread(reader, frame);
-    if (sample.origin == CodeOrigin::kInstalled) {
-      RE2::PartialMatch(frame.code->file, *kPythonPackagePath, &sample.package);
-      if (!innermost_package) innermost_package = sample.package;
-      sample.names_clock = sample.package == innermost_package && python::has_clock_name(reader, frame);
-    }
+    sample.bytecode_offset = frame.instruction_offset;
     // The frames of packages leave room for those of the program.
     const size_t max_count = kMaxPythonValueCount * (sample.origin == CodeOrigin::kProgram ? 2 : 1);
     if (sample.origin == CodeOrigin::kSystem || value_count >= max_count) continue;
-    std::vector<python::StateLeaf> references;
-    for (const python::StateLeaf& leaf : python::read_state_leaves(reader, frame, &references))
-      sample.variables.push_back({leaf.key + (index << 32), false, leaf.value});
-    for (const python::StateLeaf& leaf : references)
-      sample.references.push_back({leaf.key + (index << 32), false, leaf.value});
+    for (const python::StateLeaf& leaf : python::read_state_leaves(reader, frame))
+      sample.variables.push_back({leaf.key + (index << 32), leaf.value});
     value_count += sample.variables.size() + 1;
   }
   return samples;
 }
 
 // Adds the memory that only a sample of the thread can compare, and the number of its CPU.
-void add_thread_memory(ThreadMemory& memory, const ThreadSample& sample) {
+void add_thread_memory(RangeSet& addresses, const ThreadSample& sample) {
   // A sample from a deeper call still includes this range.
   const uint64_t sampled_bytes =
       std::min(sample.stack_words.size() * sizeof(uint64_t), kSampledStackBytes / 2);
-  memory.addresses.insert_range(sample.stack_address, sample.stack_address + sampled_bytes);
-  memory.stack_pointers.insert(sample.stack_address);
+  addresses.insert_range(sample.stack_address - std::min(sample.stack_address, kReturnedFrameBytes),
+                         sample.stack_address + sampled_bytes);
   const uint64_t head = find_robust_list(sample.thread_id).value_or(UINT64_MAX);
   if (head % sizeof(head) == 0 && head < INT64_MAX)
-    memory.addresses.insert_range(head, head + kThreadDescriptorBytes);
+    addresses.insert_range(head, head + kThreadDescriptorBytes);
 }
-
-}  // namespace
 
 CodeOrigin classify_native_file(const unwind::LoadedFile& file) {
   const std::string name(file.get_name());
@@ -86,8 +77,9 @@ CodeOrigin classify_native_file(const unwind::LoadedFile& file) {
   return RE2::PartialMatch(file.path, *kInstalledLibraryPath) ? CodeOrigin::kInstalled : CodeOrigin::kProgram;
 }
 
-Result<std::vector<ThreadSample>> ThreadSampler::sample_threads(const MemoryVerifier* verifier,
-                                                                TimePoint deadline,
+}  // namespace
+
+Result<std::vector<ThreadSample>> ThreadSampler::sample_threads(TimePoint deadline,
                                                                 std::optional<pid_t> thread_id) {
   std::map<pid_t, ThreadSample> samples;
   const auto copy_python_values = [&](pid_t id, python::ObjectReader& reader, const python::Stack& stack) {
@@ -95,7 +87,7 @@ Result<std::vector<ThreadSample>> ThreadSampler::sample_threads(const MemoryVeri
     if (stack.frames.empty() || reader.get_minor_version() < 11) return;
     const uint64_t chunk =
         stack.frames.front().address / python::ObjectReader::kPageBytes * python::ObjectReader::kPageBytes;
-    thread_memory_.addresses.insert_range(chunk, chunk + kPythonStackBytes);
+    thread_addresses_.insert_range(chunk, chunk + kPythonStackBytes);
   };
   const auto copy_memory = [&](const ThreadSnapshot& snapshot) {
     ThreadSample& sample = samples[snapshot.thread_id];
@@ -105,11 +97,6 @@ Result<std::vector<ThreadSample>> ThreadSampler::sample_threads(const MemoryVeri
         std::max(snapshot.registers[unwind::kStackPointer].value_or(0), kRedZoneBytes) - kRedZoneBytes;
     sample.stack_words =
         read_resident_words(memory, sample.stack_address, sample.stack_address + kSampledStackBytes);
-    if (verifier == nullptr) return;
-    sample.memory_words = verifier->read_volatile_words(memory);
-    const uint64_t end = (sample.stack_address + kRedZoneBytes) & -8;
-    const auto words = read_resident_words(memory, end - std::min(end, kReturnedFrameBytes), end);
-    sample.returned_frame_digest = digest_values(std::span(words));
   };
   auto captured_threads =
       python_.capture_threads(ThreadSelection::kAll, copy_python_values, copy_memory,
@@ -121,7 +108,7 @@ Result<std::vector<ThreadSample>> ThreadSampler::sample_threads(const MemoryVeri
     for (const Elf64_Phdr& segment : installation->file->code->get_image().segments) {
       const uint64_t start = installation->file->load_bias + segment.p_vaddr;
       if (segment.p_type == PT_LOAD)
-        thread_memory_.addresses.insert_range(start & -8, (start + segment.p_memsz) & -8);
+        thread_addresses_.insert_range(start & -8, (start + segment.p_memsz) & -8);
     }
   }
 
@@ -144,7 +131,7 @@ Result<std::vector<ThreadSample>> ThreadSampler::sample_threads(const MemoryVeri
       sample.stack_words.resize(std::min(sample.stack_words.size(), size / sizeof(uint64_t)));
       sample.stack_words.shrink_to_fit();
     }
-    add_thread_memory(thread_memory_, sample);
+    add_thread_memory(thread_addresses_, sample);
     python_.insert_frames(captured);
     sample.frames = convert_frames(captured.stack, std::move(sample.frames));
     // The event loops of libraries are in every rank, and their peers are not worth a scan of the node.
@@ -169,6 +156,7 @@ std::vector<FrameSample> ThreadSampler::convert_frames(const unwind::Stack& stac
       const bool is_interpreter =
           installation && !installation->is_embedded && installation->contains_frame(frame);
       sample.origin = is_interpreter ? CodeOrigin::kSystem : classify_native_file(*frame.file);
+      sample.is_mpi_library = RE2::PartialMatch(std::string(frame.file->get_name()), *kMpiLibraryName);
     }
     if (frame.registers) {
       sample.instruction = (*frame.registers)[unwind::kProgramCounter].value_or(0);

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <linux/futex.h>
 #include <poll.h>
-#include <sys/socket.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -64,17 +63,6 @@ std::optional<std::pair<int, int>> find_transfer_ends(uint64_t call, const Argum
   return std::nullopt;
 }
 
-// One call can wait for the writeback of a whole file without waking, and no counter of the process shows it.
-uint64_t read_flushed_byte_count(std::string_view call) {
-  if (call != "close" && call.find("sync") == call.npos) return 0;
-  constexpr std::string_view kPrefix = "\nnr_written ";
-  const std::string text = read_file("/proc/vmstat").value_or("");
-  const size_t offset = text.find(kPrefix);
-  return offset == text.npos
-             ? 0
-             : parse_leading_number(text.substr(offset + kPrefix.size())) * sysconf(_SC_PAGESIZE);
-}
-
 // In glibc's thread descriptor, the thread's ID shortly precedes the head of its robust mutexes.
 bool is_thread_id_address(pid_t thread_id, uint64_t address) {
   constexpr uint64_t kMaxDistanceBytes = 32;
@@ -119,59 +107,32 @@ MeasuredWait WaitInspector::describe_wait(pid_t thread_id,
   const auto restarted_call =
       is_restarted ? read_restarted_call(process_, thread_id, *context) : std::nullopt;
   const CallType* type = find_call_type(restarted_call.value_or(*context->system_call), arguments);
-  if (type == nullptr) {
-    MeasuredWait wait{{.kind = WaitKind::kOther, .system_call = std::to_string(*context->system_call)}};
-    wait.has_unknown_timeout = state != 'D';  // A wait with a timeout is interruptible.
-    return wait;
-  }
+  if (type == nullptr)
+    return {{.kind = WaitKind::kOther, .system_call = std::to_string(*context->system_call)}};
   const auto ends = find_transfer_ends(type->number, arguments);
   MeasuredWait wait = ends ? describe_transfer(thread_id, state, ends->first, ends->second)
                            : describe_arguments(thread_id, type->shape, arguments);
   wait.system_call = type->name;
-  if (!ends && type->shape == Shape::kDescriptor && !type->name.starts_with("epoll")) {
-    const bool is_receive =
-        type->name.starts_with("re") || type->name.starts_with("accept") || type->number == SYS_preadv2;
-    add_socket_option(thread_id, static_cast<int>(arguments[0]), is_receive, wait);
-  }
-  // Linux ends a TCP `connect` after the retries of net.ipv4.tcp_syn_retries.
-  if (type->number == SYS_connect)
-    wait.has_unknown_timeout = memory_.read_value<sa_family_t>(arguments[1]) != AF_UNIX;
-  wait.flushed_byte_count = read_flushed_byte_count(type->name);
+  // The arguments of a restarted futex also fit other calls, and only a wait with a timeout is restarted.
+  wait.is_private_futex =
+      type->shape == Shape::kFutex && !is_restarted && (arguments[1] & FUTEX_PRIVATE_FLAG) != 0;
   if (const auto timeout_ms = read_call_timeout_ms(memory_, *type, arguments))
     wait.timeout_ms = std::min(*timeout_ms, wait.timeout_ms.value_or(UINT64_MAX));
-  if (type->number == SYS_rt_sigtimedwait) {
-    const uint64_t signals = memory_.read_value<uint64_t>(arguments[0]).value_or(UINT64_MAX);
-    wait.has_unknown_timeout = (signals & get_signal_bit(SIGALRM)) != 0;
-  }
-  // The arguments of a restarted nanosleep or futex also fit a poll, whose timeout is another argument.
-  wait.is_guessed = is_restarted && !restarted_call && type->shape != Shape::kPoll &&
-                    (type->number != SYS_clock_nanosleep || !wait.timeout_ms);
   if (wait.kind == WaitKind::kSleep && type->shape != Shape::kSleep && !wait.timeout_ms)
     wait.kind = WaitKind::kSignal;
   return wait;
 }
 
-void WaitInspector::add_socket_option(pid_t thread_id, int number, bool is_receive,
-                                      MeasuredWait& wait) const {
-  const bool reads_terminal = is_receive && wait.kind == WaitKind::kTerminal;
-  if (wait.kind != WaitKind::kSocket && wait.kind != WaitKind::kConnection && !reads_terminal) return;
-  wait.socket_option = {number, read_descriptor_link(process_, thread_id, number),
-                        is_receive ? SO_RCVTIMEO : SO_SNDTIMEO};
-}
-
 MeasuredWait WaitInspector::describe_transfer(pid_t thread_id, char state, int source,
                                               int destination) const {
-  MeasuredWait input = describe_descriptors(process_, thread_id, {source}, sources_);
-  MeasuredWait output = describe_descriptors(process_, thread_id, {destination}, sources_);
-  add_socket_option(thread_id, source, true, input);
-  add_socket_option(thread_id, destination, false, output);
+  const MeasuredWait input = describe_descriptors(process_, thread_id, {source}, sources_);
+  const MeasuredWait output = describe_descriptors(process_, thread_id, {destination}, sources_);
   // A wait for a file is uninterruptible, unlike one for a pipe or socket.
   const auto get_likelihood = [&](const MeasuredWait& end) {
-    return std::pair((end.kind == WaitKind::kFile) == (state == 'D'), end.socket_option.has_value());
+    return std::pair((end.kind == WaitKind::kFile) == (state == 'D'), end.kind == WaitKind::kSocket);
   };
   MeasuredWait wait = get_likelihood(output) >= get_likelihood(input) ? output : input;
   wait.byte_count = input.byte_count + output.byte_count;
-  wait.has_unknown_count = input.has_unknown_count || output.has_unknown_count;
   return wait;
 }
 

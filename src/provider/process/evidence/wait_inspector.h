@@ -27,7 +27,6 @@ class WaitInspector {
                                   const std::array<uint64_t, 6>& arguments) const;
   // For a call that moves data between two descriptors. `state` is the thread's.
   MeasuredWait describe_transfer(pid_t thread_id, char state, int source, int destination) const;
-  void add_socket_option(pid_t thread_id, int number, bool is_receive, MeasuredWait& wait) const;
   evidence::Wait describe_futex(pid_t thread_id, const std::array<uint64_t, 6>& arguments) const;
   // `namespace_id` is a thread's ID as the process itself sees it.
   evidence::Peer find_lock_owner(pid_t namespace_id) const;

@@ -43,34 +43,13 @@ std::vector<std::string> list_suspects(const Diagnosis& diagnosis) {
 TEST(Rules, LoopingRankIsNamedWithItsLine) {
   const Diagnosis diagnosis =
       diagnose_classes({{"0-3,5", make_caller("PMPI_Allreduce")},
-                        {"4", make_thread("thread 0", "repeats", "solve at eos.f90:21",
-                                          "  busy: true\n  memory_change: none\n")}});
-  EXPECT_EQ(diagnosis.verdict, Verdict::kHung);
+                        {"4", make_thread("thread 0", "repeats", "solve at eos.f90:21", "  busy: true\n")}});
+  EXPECT_EQ(diagnosis.verdict, Verdict::kStalled);
   ASSERT_THAT(list_suspects(diagnosis), ElementsAre("4"));
   EXPECT_EQ(diagnosis.suspects[0].reason,
             "Rank 4 has not left solve at eos.f90:21 in 5 samples and repeats the same states, while 5 ranks "
             "wait in "
             "MPI_Allreduce from main at a.c:10.");
-}
-
-TEST(Rules, OrphanCountsIfAThreadBesideTheCallMayAwaitIt) {
-  const std::string orphan = make_thread("child 0 thread 0", "changes", "copy", "  orphan: true\n");
-  const std::string reader =
-      make_thread("thread 1", "idle", "load", "  waits_for: pipe\n  peer: other process\n");
-  EXPECT_EQ(diagnose_classes({{"0", make_caller("PMPI_Recv") + orphan}}).verdict, Verdict::kHung);
-  EXPECT_EQ(diagnose_classes({{"0", make_caller("PMPI_Recv") + reader + orphan}}).verdict,
-            Verdict::kUndetermined);
-}
-
-TEST(Rules, OrphanOfUncertainOriginIsNeitherProgressNorACause) {
-  const auto diagnose_beside = [](std::string_view activity, const std::string& fields) {
-    return diagnose_classes(
-        {{"0", make_thread("thread 0", "repeats", "solve", "  busy: true\n  memory_change: none\n") +
-                   make_thread("child 0 thread 0", activity, "monitor",
-                               "  orphan: true\n  uncertain_origin: true\n" + fields)}});
-  };
-  EXPECT_EQ(diagnose_beside("advances", "  busy: true\n").verdict, Verdict::kUndetermined);
-  EXPECT_THAT(diagnose_beside("idle", "  waits_for: socket\n").suspects.at(0).frames, ElementsAre("solve"));
 }
 
 TEST(Rules, OneAdvancingRankIsProgress) {
@@ -108,7 +87,7 @@ TEST(Rules, BroadcastWithoutRankZeroPrecedesServerRanks) {
 TEST(Rules, EqualHalvesHaveNoSuspect) {
   const Diagnosis diagnosis = diagnose_classes(
       {{"0,2", make_caller("PMPI_Send")}, {"1,3", make_caller("PMPI_Send", "main at a.c:12")}});
-  EXPECT_EQ(diagnosis.verdict, Verdict::kHung);
+  EXPECT_EQ(diagnosis.verdict, Verdict::kStalled);
   EXPECT_THAT(diagnosis.suspects, IsEmpty());
 }
 
@@ -140,16 +119,10 @@ TEST(Rules, PendingTimerSaysWhenItDecides) {
       {{"1-3", make_caller("PMPI_Barrier")},
        {"0", make_thread("thread 0", "idle", "f at a.c:1",
                          "  pending_timer: true\n  waits_for: sleep\n  timeout_ms: 3000\n")}});
-  EXPECT_EQ(diagnosis.verdict, Verdict::kUndetermined);
+  EXPECT_EQ(diagnosis.verdict, Verdict::kStalled);
   EXPECT_EQ(diagnosis.decision_delay, std::chrono::seconds(3));
-  EXPECT_THAT(diagnosis.summary, HasSubstr("would decide it"));
-}
-
-TEST(Rules, DeviceWaitIsNoProof) {
-  EXPECT_EQ(
-      diagnose_classes({{"0-7", make_caller("cudaStreamSynchronize")}}, {.duration = std::chrono::hours(1)})
-          .verdict,
-      Verdict::kUndetermined);
+  ASSERT_EQ(diagnosis.unobserved.size(), 1);
+  EXPECT_EQ(diagnosis.unobserved[0].text, "the expiry of a timeout (thread 0)");
 }
 
 TEST(Rules, BlockedRankIsNoProofWhileOthersAreUnobserved) {
@@ -160,97 +133,141 @@ TEST(Rules, BlockedRankIsNoProofWhileOthersAreUnobserved) {
   EXPECT_THAT(diagnosis.summary, HasSubstr("Rank 0 waits for a file"));
 }
 
+// In `facts`, `;` ends a line. Each thread is idle in its own function unless a fact says otherwise.
+std::string make_evidence(std::string_view facts) {
+  std::string text = make_thread("thread 0", "idle", "main at a.c:1", "");
+  for (const std::string_view line : split_fields(facts, ';')) {
+    if (line.starts_with("thread ") || line.starts_with("child ")) {
+      text += make_thread(line, "idle", fmt::format("run_{} at a.c:2", text.size()), "");
+    } else {
+      const bool is_of_process = line.starts_with("traffic") || line.starts_with("unlisted_work");
+      text += fmt::format("{}{}\n", is_of_process ? "" : "  ", line);
+    }
+  }
+  return text;
+}
+
 // Rank 0 has the facts, and the other ranks wait in a barrier.
-TEST(Rules, EachRowOfTheDecisionTable) {
-  const std::initializer_list<std::tuple<const char*, const char*, Verdict>> rows = {
-      {"unknown", "waits_for: file", Verdict::kUndetermined},
-      {"idle", "waits_for: resume", Verdict::kHung},
-      {"idle", "waits_for: file", Verdict::kHung},
-      {"idle", "waits_for: file;moved_data: little", Verdict::kUndetermined},
-      {"idle", "waits_for: socket;moved_data: unknown", Verdict::kUndetermined},
-      {"repeats", "waits_for: file;moved_data: bulk", Verdict::kProgressing},
-      {"idle", "frame: PMPI_File_write_all;moved_data: bulk", Verdict::kProgressing},
-      {"idle", "waits_for: condition;timeout_ms: 60000;pending_timer: true", Verdict::kUndetermined},
-      {"idle", "waits_for: sleep;timeout_ms: 86400000;pending_timer: true", Verdict::kHung},
-      {"repeats", "busy: true", Verdict::kUndetermined},
-      {"repeats", "busy: true;memory_change: pending", Verdict::kUndetermined},
-      {"repeats", "busy: true;memory_change: counters", Verdict::kUndetermined},
-      {"repeats", "busy: true;memory_change: other", Verdict::kUndetermined},
-      {"repeats", "busy: true;memory_change: none", Verdict::kHung},
-      {"repeats", "waits_for: sleep;memory_change: none", Verdict::kHung},
-      {"changes", "waits_for: sleep", Verdict::kUndetermined},
-      {"repeats", "waits_for: sleep;memory_change: none;possible_deadline: true", Verdict::kUndetermined},
-      {"idle", "waits_for: signal;possible_deadline: true", Verdict::kUndetermined},
-      {"idle", "frame: PMPI_Recv;memory_change: pending", Verdict::kUndetermined},
-      {"idle", "frame: PMPI_Recv;memory_change: counters", Verdict::kUndetermined},
-      {"idle", "frame: PMPI_Recv;memory_change: none", Verdict::kHung},
-      {"repeats", "frame: PMPI_Test;memory_change: none", Verdict::kHung},
-      {"changes", "frame: PMPI_Test;memory_change: counters", Verdict::kUndetermined},
-      {"changes", "frame: PMPI_Test;memory_change: counters;busy: true", Verdict::kUndetermined},
-      {"changes", "frame: PMPI_Test;memory_change: other", Verdict::kUndetermined},
-      {"advances", "frame: PMPI_Test", Verdict::kUndetermined},
-      {"advances", "busy: true", Verdict::kProgressing}};
-  for (const auto& [activity, facts, verdict] : rows) {
-    const std::string fields = fmt::format("  {}\n", fmt::join(split_fields(facts, ';'), "\n  "));
-    EXPECT_EQ(diagnose_classes({{"0", make_thread("thread 0", activity, "f at a.c:1", fields)},
-                                {"1-3", make_caller("PMPI_Barrier")}})
-                  .verdict,
-              verdict)
-        << activity << ' ' << facts;
+TEST(Rules, VerdictOfEachKindOfWait) {
+  using enum Verdict;
+  const std::initializer_list<std::pair<const char*, Verdict>> rows = {
+      {"activity: unknown;waits_for: file", kUndetermined},
+      // Closed waits.
+      {"waits_for: resume", kHung},
+      {"waits_for: resume;hidden_waker: timer", kHung},
+      {"frame: PMPI_Recv", kHung},
+      {"frame: ompi_mpi_finalize", kHung},
+      {"waits_for: condition", kHung},
+      {"waits_for: signal;system_call: pause", kHung},
+      {"waits_for: mutex;peer: thread 0", kHung},
+      {"waits_for: mutex;peer: exited thread", kHung},
+      {"waits_for: mutex;peer: rank +1", kHung},
+      {"waits_for: file lock;peer: rank +1", kHung},
+      {"waits_for: join;peer: thread 1;thread 1;waits_for: condition", kHung},
+      {"waits_for: child;peer: child;child 0 thread 0;waits_for: condition", kHung},
+      {"frame: PMPI_Recv;thread 1;waits_for: condition", kHung},
+      {"frame: PMPI_Recv;child 0 thread 0;activity: changes;waits_for: sleep;timeout_ms: 1000", kHung},
+      {"frame: PMPI_Recv;unlisted_work: little", kHung},
+      {"waits_for: mutex;peer: thread 1;thread 1;waits_for: gil;peer: thread 0;thread 2;activity: "
+       "advances;busy: true",
+       kHung},
+      // Waits that something outside the job, a timeout or a signal may end.
+      {"waits_for: file", kStalled},
+      {"waits_for: pipe;peer: rank +1", kStalled},
+      {"waits_for: socket;peer: rank +1", kStalled},
+      {"waits_for: connection", kStalled},
+      {"waits_for: terminal", kStalled},
+      {"waits_for: event", kStalled},
+      {"waits_for: other", kStalled},
+      {"waits_for: signal;system_call: rt_sigtimedwait", kStalled},
+      {"waits_for: signal;system_call: pause;hidden_waker: signal handler", kStalled},
+      {"waits_for: sleep;timeout_ms: 86400000;pending_timer: true", kStalled},
+      {"waits_for: condition;timeout_ms: 60000;pending_timer: true", kStalled},
+      {"waits_for: condition;hidden_waker: signal handler", kStalled},
+      {"waits_for: condition;hidden_waker: shared memory", kStalled},
+      {"waits_for: condition;hidden_waker: timer", kStalled},
+      {"waits_for: condition;activity: repeats", kStalled},
+      {"waits_for: mutex", kStalled},
+      {"waits_for: file lock;peer: other process", kStalled},
+      {"waits_for: child;peer: child", kStalled},
+      {"waits_for: resume;activity: changes", kStalled},
+      // Calls that more than the ranks can end.
+      {"frame: PMPI_Barrier", kStalled},
+      {"frame: PMPI_Init", kStalled},
+      {"frame: PMPI_Comm_accept", kStalled},
+      {"frame: PMPI_File_write_all", kStalled},
+      {"frame: c10d::ProcessGroupGloo::RecvWork::wait", kStalled},
+      {"frame: cudaStreamSynchronize", kStalled},
+      {"frame: PMPI_Recv;traffic: little", kStalled},
+      {"frame: PMPI_Recv;moved_data: little", kStalled},
+      {"frame: PMPI_Recv;activity: changes", kStalled},
+      {"frame: PMPI_Recv;hidden_waker: thread", kStalled},
+      // Loops.
+      {"activity: repeats;busy: true", kStalled},
+      {"activity: changes;busy: true", kStalled},
+      {"activity: repeats;frame: PMPI_Test", kStalled},
+      {"activity: changes;frame: PMPI_Test", kStalled},
+      {"activity: changes;waits_for: sleep;timeout_ms: 1000;moved_data: little", kStalled},
+      // Other threads and children open the set. Heartbeats, event loops and monitors prove no progress.
+      {"frame: PMPI_Recv;thread 1;waits_for: socket", kStalled},
+      {"frame: PMPI_Recv;thread 1;activity: advances;waits_for: sleep;timeout_ms: 1000", kStalled},
+      {"waits_for: mutex;peer: thread 0;thread 1;waits_for: pipe", kStalled},
+      {"waits_for: mutex;peer: thread 1;activity: repeats;thread 1;waits_for: mutex;peer: thread 0",
+       kStalled},
+      {"waits_for: condition;child 0 thread 0;waits_for: connection", kStalled},
+      {"waits_for: condition;thread 1;library_thread: true;activity: advances;waits_for: socket", kStalled},
+      {"waits_for: child;peer: child;child 0 thread 0;waits_for: pipe", kStalled},
+      {"waits_for: file lock;peer: rank +1;child 0 thread 0;waits_for: pipe", kStalled},
+      {"waits_for: file;thread 1;activity: advances;moved_data: little;waits_for: sleep", kStalled},
+      {"waits_for: file;child 0 thread 0;orphan: true;activity: advances;waits_for: sleep", kStalled},
+      {"waits_for: file;child 0 thread 0;activity: unknown;waits_for: sleep;unlisted_work: little", kStalled},
+      {"library_thread: true;activity: advances;waits_for: socket;thread 1;waits_for: file", kStalled},
+      // Computations and transfers.
+      {"activity: advances;busy: true", kProgressing},
+      {"activity: advances;frame: PMPI_Test", kProgressing},
+      {"activity: repeats;waits_for: file;moved_data: bulk", kProgressing},
+      {"frame: PMPI_File_write_all;moved_data: bulk", kProgressing},
+      {"frame: PMPI_Bcast;traffic: bulk", kProgressing},
+      {"waits_for: condition;traffic: bulk", kProgressing},
+      {"waits_for: condition;unlisted_work: bulk", kProgressing},
+      {"waits_for: condition;thread 1;activity: advances;waits_for: sleep", kProgressing},
+      {"waits_for: mutex;peer: thread 0;thread 1;activity: advances;busy: true", kProgressing},
+      {"frame: PMPI_Recv;thread 1;activity: advances;busy: true", kProgressing},
+      {"waits_for: file;child 0 thread 0;orphan: true;activity: advances;busy: true", kProgressing},
+      {"waits_for: signal;child 0 thread 0;orphan: true;activity: changes;moved_data: bulk", kProgressing}};
+  for (const auto& [facts, verdict] : rows) {
+    const Diagnosis diagnosis =
+        diagnose_classes({{"0", make_evidence(facts)}, {"1-3", make_caller("PMPI_Barrier")}});
+    EXPECT_EQ(diagnosis.verdict, verdict) << facts;
+    EXPECT_EQ(diagnosis.unobserved.empty(), verdict != kStalled) << facts;
   }
 }
 
-TEST(Rules, PollersThatMayGiveUpWaitOnlyForAPermanentlyStuckRank) {
-  const std::string poller =
-      make_thread("thread 0", "changes", "f at a.c:1",
-                  "  frame: PMPI_Test\n  memory_change: counters\n  possible_deadline: true\n");
-  const Diagnosis diagnosis = diagnose_classes(
-      {{"0-2", poller}, {"3", make_thread("thread 0", "idle", "g at a.c:2", "  waits_for: resume\n")}});
-  EXPECT_EQ(diagnosis.verdict, Verdict::kHung);
+TEST(Rules, StoppedJobIsNoHang) {
+  EXPECT_EQ(diagnose_classes({{"0-3", make_evidence("waits_for: resume")}}).verdict, Verdict::kStalled);
+}
+
+TEST(Rules, RelatedJobMayEndACall) {
+  const std::initializer_list<std::pair<const char*, std::string>> classes = {
+      {"0", make_caller("PMPI_Recv")}, {"1-3", make_caller("PMPI_Barrier")}};
+  EXPECT_EQ(diagnose_classes(classes, {.has_related_job = [] { return true; }}).verdict, Verdict::kStalled);
+}
+
+TEST(Rules, StallListsAHeartbeatAndNamesTheBlockedRank) {
+  const std::string heartbeat =
+      make_thread("thread 1", "changes", "log_status at a.c:7", "  waits_for: sleep\n  timeout_ms: 1000\n");
+  const Diagnosis diagnosis = diagnose_classes({{"0-2", make_caller("PMPI_Barrier") + heartbeat},
+                                                {"3", make_evidence("waits_for: file") + heartbeat}});
   EXPECT_THAT(list_suspects(diagnosis), ElementsAre("3"));
-  EXPECT_EQ(diagnose_classes({{"0-3", poller}}).verdict, Verdict::kUndetermined);
-  for (const char* wait :
-       {"file", "pipe", "socket", "connection", "terminal", "event", "signal\n  handles_signals: true"}) {
-    const std::string waiter =
-        make_thread("thread 0", "idle", "g at a.c:2", fmt::format("  waits_for: {}\n", wait));
-    EXPECT_EQ(diagnose_classes({{"0-2", poller}, {"3", waiter}}).verdict, Verdict::kUndetermined) << wait;
-  }
-}
-
-TEST(Rules, WorkerBesideACommunicationCallExcludesAHang) {
-  const auto get_verdict = [](const char* call, const char* activity, const char* fields) {
-    return diagnose_classes(
-               {{"0-1", make_caller(call) + make_thread("thread 1", activity, "g at a.c:2", fields)}})
-        .verdict;
-  };
-  EXPECT_EQ(get_verdict("PMPI_Barrier", "idle", "  waits_for: condition\n"), Verdict::kHung);
-  EXPECT_EQ(get_verdict("PMPI_Barrier", "repeats", "  memory_change: none\n"), Verdict::kHung);
-  EXPECT_EQ(get_verdict("PMPI_Barrier", "repeats", "  memory_change: counters\n"), Verdict::kUndetermined);
-  EXPECT_EQ(get_verdict("PMPI_Recv", "repeats", "  memory_change: counters\n"), Verdict::kUndetermined);
-  EXPECT_EQ(get_verdict("PMPI_Barrier", "repeats", "  memory_change: other\n"), Verdict::kUndetermined);
-  EXPECT_EQ(get_verdict("PMPI_Barrier", "changes", ""), Verdict::kUndetermined);
-  EXPECT_EQ(get_verdict("PMPI_Barrier", "idle", "  pending_timer: true\n  timeout_ms: 60000\n"),
-            Verdict::kUndetermined);
-  EXPECT_EQ(diagnose_classes({{"0-1", "unobserved_work: true\n" + make_caller("PMPI_Barrier")}}).verdict,
-            Verdict::kUndetermined);
+  ASSERT_EQ(diagnosis.other_activity.size(), 1);
+  EXPECT_EQ(diagnosis.other_activity[0].ranks, parse_ranks("0-3"));
+  EXPECT_EQ(diagnosis.other_activity[0].text, "thread 1 runs in log_status, changes a counter");
 }
 
 TEST(Rules, ExitedRankThatNobodyAwaitsComesLast) {
   const std::string waiter = make_thread("thread 0", "idle", "f at a.c:1", "  waits_for: condition\n");
   EXPECT_THAT(list_suspects(diagnose_classes({{"0-1", waiter}}, {.exited_ranks = parse_ranks("2")})),
               ElementsAre("0-1", "2"));
-}
-
-TEST(Rules, TrafficInsideOneCallIsNoHang) {
-  EXPECT_EQ(diagnose_classes({{"0-3", "traffic: bulk\n" + make_caller("PMPI_Bcast")}}).verdict,
-            Verdict::kProgressing);
-  EXPECT_EQ(diagnose_classes({{"0-3", "traffic: little\n" + make_caller("PMPI_Bcast")}}).verdict,
-            Verdict::kUndetermined);
-}
-
-TEST(Rules, WaitForADownloadOfALibraryThreadIsNoHang) {
-  const std::string waiter = make_thread("thread 0", "idle", "f at a.c:1", "  waits_for: condition\n");
-  EXPECT_EQ(diagnose_classes({{"0", "traffic: bulk\n" + waiter}}).verdict, Verdict::kUndetermined);
 }
 
 TEST(Rules, RankThatBlocksOnAFilePrecedesOneThatHasFinished) {
@@ -303,7 +320,8 @@ Operation make_unmatched(int64_t offset, int64_t tag = 5) {
   return make_message(OperationKind::kUnmatched, offset, tag);
 }
 Operation make_collective(const char* communicator, const char* members, std::optional<int64_t> root = {}) {
-  return {.communicator = evidence::Communicator{communicator, 0, members}, .root = root};
+  const auto size = static_cast<uint32_t>(parse_ranks(members).size());
+  return {.communicator = evidence::Communicator{communicator, size, members}, .root = root};
 }
 
 struct WaitingClass {
@@ -328,6 +346,30 @@ Diagnosis diagnose_waits(std::initializer_list<WaitingClass> classes) {
 
 std::string find_first_suspect(std::initializer_list<WaitingClass> classes) {
   return list_suspects(diagnose_waits(classes)).at(0);
+}
+
+TEST(WaitGraph, OperationsThatMatchWaitForTheNetwork) {
+  const auto get_verdict = [](const Operation& receive) {
+    return diagnose_waits({{"0", "PMPI_Send", {make_send(1)}},
+                           {"1", "PMPI_Recv", {receive}},
+                           {"2", "PMPI_Recv", {make_receive(-1)}}})
+        .verdict;
+  };
+  Operation wildcard = make_receive(0, evidence::kAnyTag);
+  wildcard.peer.kind = evidence::MessagePeer::Kind::kAny;
+  EXPECT_EQ(get_verdict(make_receive(-1)), Verdict::kStalled);
+  EXPECT_EQ(get_verdict(wildcard), Verdict::kStalled);
+  EXPECT_EQ(get_verdict(make_receive(-1, 6)), Verdict::kHung);
+  EXPECT_EQ(get_verdict(make_receive(1)), Verdict::kHung);
+  const auto get_collective_verdict = [](const char* members, int64_t root) {
+    return diagnose_waits({{"0", "PMPI_Bcast", {make_collective("a", members, 0)}},
+                           {"1", "PMPI_Bcast", {make_collective("a", members, root)}},
+                           {"2", "PMPI_Barrier", {make_collective("world", "0-2")}}})
+        .verdict;
+  };
+  EXPECT_EQ(get_collective_verdict("0-1", 0), Verdict::kStalled);
+  EXPECT_EQ(get_collective_verdict("0-1", 1), Verdict::kHung);
+  EXPECT_EQ(get_collective_verdict("0-2", 0), Verdict::kHung);
 }
 
 TEST(WaitGraph, SenderOfAWrongTagInALargeRingComesFirst) {
@@ -465,12 +507,11 @@ TEST(Evidence, TextRoundTrips) {
                                       .frames = {"thread 1", "f at a.c:1"}},
                                      {.child_index = 2,
                                       .index = 11,
-                                      .memory_change = evidence::MemoryChange::kCounters,
                                       .moved_data = evidence::Volume::kBulk,
                                       .is_busy = true,
                                       .is_library_thread = true,
                                       .has_pending_timer = true,
-                                      .may_have_deadline = true,
+                                      .hidden_waker = evidence::HiddenWaker::kSharedMemory,
                                       .library_location = "h",
                                       .loop_locations = {"g"}}}};
   EXPECT_EQ(evidence::parse_evidence(format_evidence(original)).value(), original);
