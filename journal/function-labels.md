@@ -19,6 +19,8 @@ Finality belongs to each answer: an exported name from memory is final, and "no 
 
 ## Who decides a label
 
+This section describes 0.4.0. [Function IDs](function-ids.md) have replaced its registry.
+
 | option | why not, or why |
 | --- | --- |
 | A digest of the file in every unnamed label | No state, but it breaks patterns that end at `]`, and a copy's name still differs. |

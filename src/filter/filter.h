@@ -140,6 +140,9 @@ class Filter {
     return format == Format::kText || format == Format::kJson;
   }
 
+  // Whether it takes stack files with the IDs of their functions (function_ids.h).
+  virtual bool needs_function_ids() const { return false; }
+
   // Whether mapping, merging, rendering and `check_options` wait for another process. A daemon then calls
   // them only from worker threads.
   virtual bool may_block() const { return false; }

@@ -2,10 +2,12 @@
 
 #include <re2/re2.h>
 
+#include <algorithm>
+
+#include "base/common/function_ids.h"
 #include "base/common/lines.h"
 #include "base/common/memory_budget.h"
 #include "base/common/parsing.h"
-#include "base/common/stack_formats.h"
 
 namespace tgfs {
 namespace {
@@ -52,6 +54,7 @@ Status check_expression_size(std::string_view expression) {
 
 Result<LinePattern> LinePattern::compile(std::string_view expression, bool ignores_case) {
   LinePattern pattern;
+  pattern.names_function_id_ = expression.find(kFunctionIdPrefix) != std::string_view::npos;
   if (!ignores_case && expression.find_first_of("\\^$.|?*+()[]{}\n") == std::string_view::npos) {
     pattern.literal_ = expression;
     return pattern;
@@ -94,22 +97,26 @@ size_t LinePattern::find_match(std::string_view content, size_t offset) const {
   return static_cast<size_t>(match.data() - content.data());
 }
 
-// Returns the start of the first line before `end` that matches up to its ordinal, or else `end`.
-size_t LinePattern::find_match_before_ordinal(std::string_view content, size_t offset, size_t end) const {
-  for (size_t position = offset; (position = content.find(kOrdinalPrefix, position)) < end; ++position) {
-    const std::string_view rest = content.substr(position + kOrdinalPrefix.size());
-    if (rest.empty() || rest.front() < '1' || rest.front() > '9') continue;
-    const size_t begin = content.substr(0, position).rfind('\n') + 1;
-    if (RE2::PartialMatch(content.substr(begin, position - begin), *regex_)) return begin;
-    position = std::min(content.find('\n', position), content.size());
-  }
-  return end;
+std::optional<Range> LinePattern::find_line(std::string_view content, size_t offset) const {
+  if (!reads_stacks_) return find_exact_line(content, offset);
+  if (content.starts_with(kFunctionIdHeader)) offset = std::max(offset, kFunctionIdHeader.size());
+  if (names_function_id_ || content.find('#', offset) == std::string_view::npos)
+    return find_exact_line(content, offset);
+  std::string_view rest = content.substr(offset);
+  const std::string names = remove_function_ids(rest);
+  const std::optional<Range> line = find_exact_line(names, 0);
+  if (!line) return std::nullopt;
+  for (auto count = std::ranges::count(std::string_view(names).substr(0, line->begin), '\n'); count > 0;
+       --count)
+    take_line(rest);
+  const size_t begin = content.size() - rest.size();
+  take_line(rest);
+  return Range{begin, content.size() - rest.size()};
 }
 
-std::optional<Range> LinePattern::find_line(std::string_view content, size_t offset) const {
+std::optional<Range> LinePattern::find_exact_line(std::string_view content, size_t offset) const {
   if (offset >= content.size()) return std::nullopt;
-  size_t position = find_match(content, offset);
-  if (ignores_ordinals_ && regex_) position = find_match_before_ordinal(content, offset, position);
+  const size_t position = find_match(content, offset);
   if (position == std::string_view::npos) return std::nullopt;
   const size_t begin = content.substr(0, position).rfind('\n') + 1;
   if (begin == content.size()) return std::nullopt;  // An empty match after the last newline.

@@ -25,8 +25,8 @@ class LinePattern {
   // Returns the offsets of the first matching line, with its newline, from the line that starts at `offset`.
   std::optional<Range> find_line(std::string_view content, size_t offset) const;
   uint64_t get_max_steps_per_byte() const;
-  // Makes a frame such as `helper #2` also match as `helper`.
-  void ignore_ordinals() { ignores_ordinals_ = true; }
+  // For stack files. Unless the expression contains ` #`, it sees each frame without its function's ID.
+  void ignore_function_ids() { reads_stacks_ = true; }
   // As find_line at offset 0, but caches the answer by the digest of `content`: most members repeat a few
   // contents, and a digest is far cheaper than a search.
   std::optional<Range> find_first_line(std::string_view content);
@@ -38,11 +38,12 @@ class LinePattern {
   };
 
   size_t find_match(std::string_view content, size_t offset) const;
-  size_t find_match_before_ordinal(std::string_view content, size_t offset, size_t end) const;
+  std::optional<Range> find_exact_line(std::string_view content, size_t offset) const;
 
   std::string literal_;                    // An expression without operators, which needs no automaton.
   std::shared_ptr<const re2::RE2> regex_;  // Null for a literal.
-  bool ignores_ordinals_ = false;
+  bool reads_stacks_ = false;
+  bool names_function_id_ = false;
   bool needs_single_lines_ = false;  // The expression may tell a line from a text of several lines.
   std::vector<CacheEntry> cache_;
   DigestIndex cache_index_;

@@ -23,7 +23,7 @@ Result<Matcher> create_pattern_matcher(std::string_view symbol, std::string_view
                                        uint64_t& max_steps_per_byte) {
   auto pattern = LinePattern::compile(operand);
   if (!pattern) return forward_error(pattern);
-  if (is_stack) pattern->ignore_ordinals();
+  if (is_stack) pattern->ignore_function_ids();
   max_steps_per_byte = pattern->get_max_steps_per_byte();
   return [pattern = std::move(*pattern), expects_match = symbol == "~"](std::string_view text) mutable {
     return pattern.find_first_line(text).has_value() == expects_match;

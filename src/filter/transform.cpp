@@ -139,6 +139,7 @@ class TransformingFilter final : public Filter {
   }
 
   bool supports_format(Format format) const override { return filter_->supports_format(format); }
+  bool needs_function_ids() const override { return filter_->needs_function_ids(); }
   bool may_block() const override { return filter_->may_block(); }
   Status check_options() override { return filter_->check_options(); }
   bool has_valid_options() const override { return filter_->has_valid_options(); }
@@ -154,7 +155,7 @@ Transform create_cut_transform(FilterOptions& options, bool may_read_stacks) {
   if (options.get_text("cut") == kCommunicationCut) return CommunicationCut();
   auto pattern = options.get_pattern("cut");
   if (!pattern) return {};
-  if (may_read_stacks) pattern->ignore_ordinals();
+  if (may_read_stacks) pattern->ignore_function_ids();
   return PatternCut{std::move(*pattern)};
 }
 

@@ -72,7 +72,7 @@ def check_unnamed_frames(pid, frames):
             start = next(
                 function.start for function in read_function_ranges(path) if link_address in function
             )
-            assert frame == f"[{Path(path).name}+{start:#x}]", address
+            assert frame.startswith(f"[{Path(path).name}+{start:#x}] #"), address
 
 
 def check_stopped_stack(session, pid, uses_gdb=True):

@@ -11,8 +11,6 @@ namespace tgfs {
 // Follows the frames that the unwinder has inferred, but not proven.
 inline constexpr std::string_view kInferredCallersFrame = "[inferred callers]";
 inline constexpr std::string_view kGeneratedCodeFrame = "[anonymous]";
-// Precedes the number that distinguishes a function from an earlier one with its label, as in `helper #2`.
-inline constexpr std::string_view kOrdinalPrefix = " #";
 
 // Returns `[FILE+0xOFFSET]`.
 std::string format_unnamed_frame(std::string_view file_name, uint64_t offset);

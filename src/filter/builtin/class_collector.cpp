@@ -2,6 +2,10 @@
 
 #include <algorithm>
 
+#include "base/common/function_ids.h"
+#include "base/common/lines.h"
+#include "base/common/stack_formats.h"
+
 namespace tgfs {
 namespace {
 
@@ -128,8 +132,40 @@ Result<ContentParts> ClassCollector::render_within(Format format, MemoryReservat
   }
 }
 
+void ClassCollector::prune_function_ids(Output& output) {
+  if (id_mode_ == FunctionIdMode::kNone) return;
+  std::vector<Bytes*> stacks;
+  for (ContentSlot& slot : slots_) {
+    if (!slot.bytes.view.starts_with(kFunctionIdHeader)) continue;
+    slot.bytes.view.remove_prefix(kFunctionIdHeader.size());
+    if (id_mode_ == FunctionIdMode::kAmbiguous) stacks.push_back(&slot.bytes);
+  }
+  FunctionIdPruner pruner;
+  for (const auto step : {&FunctionIdPruner::add_names, &FunctionIdPruner::add_callers}) {
+    for (const Bytes* stack : stacks) {
+      const size_t byte_count = pruner.count_bytes();
+      (pruner.*step)(split_fields(stack->view, '\n'));
+      output.claim_bytes(pruner.count_bytes() - byte_count);
+    }
+  }
+  for (Bytes* stack : stacks) {
+    const std::vector<std::string_view> frames = split_fields(stack->view, '\n');
+    const std::vector<bool> is_needed = pruner.find_needed_ids(frames);
+    std::string text;
+    text.reserve(stack->view.size());
+    for (size_t index = 0; index < frames.size(); ++index) {
+      const auto [name, id, location] = split_frame(frames[index]);
+      const bool has_id = is_needed[index] || is_unnamed_frame(trim_text(name));
+      text.append(name).append(has_id ? id : "").append(location) += '\n';
+    }
+    *stack = make_bytes(std::move(text));
+  }
+  output.release_bytes(pruner.count_bytes());
+}
+
 void ClassCollector::take_classes(Output& output, const std::function<void(ContentClass)>& visit,
                                   bool with_members) {
+  prune_function_ids(output);
   std::vector<std::pair<uint64_t, uint32_t>> order;  // Sort keys with slot indexes.
   order.reserve(std::ranges::count(slots_, ContentState::kAvailable, &ContentSlot::get_state));
   for (uint32_t index = 0; index < slots_.size(); ++index) {

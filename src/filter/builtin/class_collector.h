@@ -24,7 +24,8 @@ struct ContentClass {
 
 class ClassCollector : public Collector {
  public:
-  explicit ClassCollector(const MemberTable& members) : members_(members), partition_(members) {}
+  explicit ClassCollector(const MemberTable& members, FunctionIdMode id_mode = FunctionIdMode::kNone)
+      : members_(members), id_mode_(id_mode), partition_(members) {}
 
   Status add_state(std::string_view state) final { return add_states({&state, 1}); }
   bool try_add_states(std::span<const std::string_view> states) final {
@@ -53,8 +54,11 @@ class ClassCollector : public Collector {
   // Returns the translation of the labels of `entries`.
   std::vector<uint32_t> add_classes(std::span<const ClassEntry> entries,
                                     std::span<const LabelSummary> summaries);
+  // Removes kFunctionIdHeader, and the IDs that `id_mode_` does not select.
+  void prune_function_ids(Output& output);
 
   const MemberTable& members_;
+  FunctionIdMode id_mode_;
   Partition partition_;
   DigestIndex digest_index_;
   std::vector<ContentSlot> slots_;

@@ -48,6 +48,15 @@ void ClassState::decode(ByteReader& reader) {
   if (labels.max_label != entries.size()) throw DecodeError("label count differs from the class count");
 }
 
+FunctionIdMode get_function_id_mode(FilterOptions& options) {
+  const std::string_view value = options.get_text("function_ids").value_or("ambiguous");
+  if (value == "none") return FunctionIdMode::kNone;
+  if (value == "all") return FunctionIdMode::kAll;
+  if (value != "ambiguous")
+    options.report_error(fmt::format("function_ids must be ambiguous, all or none, got '{:.200}'", value));
+  return FunctionIdMode::kAmbiguous;
+}
+
 NodeClasses classify_members(std::span<const Result<Bytes>> members) {
   // A node server wakes with a cold TLB. Prefetching overlaps the page walks of all contents.
   for (const Result<Bytes>& member : members) {

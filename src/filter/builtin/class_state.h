@@ -10,6 +10,7 @@
 #include "base/common/codec.h"
 #include "filter/builtin/label_codec.h"
 #include "filter/filter.h"
+#include "filter/filter_options.h"
 
 namespace tgfs {
 
@@ -39,12 +40,25 @@ struct NodeClasses {
 
 NodeClasses classify_members(std::span<const Result<Bytes>> members);
 
+// The option `function_ids`: which named functions of a stack file have their ID in the result.
+enum class FunctionIdMode : uint8_t { kNone, kAmbiguous, kAll };
+FunctionIdMode get_function_id_mode(FilterOptions& options);
+
 // The node and relay parts of such a filter. A subclass supplies the collector.
 class ClassStateFilter : public Filter {
  public:
+  explicit ClassStateFilter(FunctionIdMode id_mode = FunctionIdMode::kNone) : id_mode_(id_mode) {}
+
+  bool needs_function_ids() const final { return id_mode_ != FunctionIdMode::kNone; }
   Result<std::string> map_members(NodeId node, std::span<Result<Bytes>> members,
                                   std::vector<RetainedContent>& retained) final;
   Result<std::string> merge_states(std::span<const std::string_view> states) final;
+
+ protected:
+  FunctionIdMode get_id_mode() const { return id_mode_; }
+
+ private:
+  FunctionIdMode id_mode_;
 };
 
 }  // namespace tgfs

@@ -11,6 +11,7 @@ namespace {
 struct ListStyle {
   bool hides_empty_content = false;
   bool has_counts_only = false;
+  FunctionIdMode id_mode = FunctionIdMode::kNone;
 };
 
 void append_json_class(Output& output, ContentClass& entry) {
@@ -30,7 +31,8 @@ void append_text_class(Output& output, ContentClass& entry) {
 
 class ClassListCollector final : public ClassCollector {
  public:
-  ClassListCollector(const MemberTable& members, ListStyle style) : ClassCollector(members), style_(style) {}
+  ClassListCollector(const MemberTable& members, ListStyle style)
+      : ClassCollector(members, style.id_mode), style_(style) {}
 
   void render_classes(Format format, Output& output) override {
     if (format == Format::kJson) output.append("[");
@@ -57,7 +59,7 @@ class ClassListCollector final : public ClassCollector {
 
 class ClassListFilter final : public ClassStateFilter {
  public:
-  explicit ClassListFilter(ListStyle style) : style_(style) {}
+  explicit ClassListFilter(ListStyle style) : ClassStateFilter(style.id_mode), style_(style) {}
 
   std::unique_ptr<Collector> create_collector(const MemberTable& members, uint64_t /*max_bytes*/) override {
     return std::make_unique<ClassListCollector>(members, style_);
@@ -70,7 +72,8 @@ class ClassListFilter final : public ClassStateFilter {
 }  // namespace
 
 std::shared_ptr<Filter> create_classes_filter(FilterOptions& options) {
-  return std::make_shared<ClassListFilter>(ListStyle{.has_counts_only = options.get_flag("counts_only")});
+  return std::make_shared<ClassListFilter>(ListStyle{.has_counts_only = options.get_flag("counts_only"),
+                                                     .id_mode = get_function_id_mode(options)});
 }
 
 std::shared_ptr<Filter> create_grep_filter(FilterOptions& options) {

@@ -134,8 +134,10 @@ class TreeCollector final : public ClassCollector {
 
 class TreeFilter final : public ClassStateFilter {
  public:
+  using ClassStateFilter::ClassStateFilter;
+
   std::unique_ptr<Collector> create_collector(const MemberTable& members, uint64_t /*max_bytes*/) override {
-    return std::make_unique<TreeCollector>(members);
+    return std::make_unique<TreeCollector>(members, get_id_mode());
   }
 
   bool supports_format(Format /*format*/) const override { return true; }
@@ -150,8 +152,8 @@ void terminate_last_line(Result<Bytes>& member, TransformProgress& progress) {
 
 }  // namespace
 
-std::shared_ptr<Filter> create_tree_filter(FilterOptions& /*options*/) {
-  return prepend_transform(terminate_last_line, std::make_shared<TreeFilter>());
+std::shared_ptr<Filter> create_tree_filter(FilterOptions& options) {
+  return prepend_transform(terminate_last_line, std::make_shared<TreeFilter>(get_function_id_mode(options)));
 }
 
 }  // namespace tgfs

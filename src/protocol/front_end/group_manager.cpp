@@ -500,6 +500,7 @@ void GroupManager::read_file(GroupHandle handle, const ByteRange& range, Callbac
   if (!open_handle) return on_done(forward_error(open_handle));
   GroupOptions& options = open_handle->path.options;
   options = {.timeout = options.timeout, .max_bytes = kMaxReadBytes, .range = range};
+  options.filter.options = {{"function_ids", "none"}};  // Only a rendering removes them.
   ReadParameters parameters = prepare_read(handle, *open_handle, filters_.get_filter(options.filter).value());
   parameters.will_render = false;
   const auto finish = [range, on_done = hold_reservation(open_handle->own_memory, std::move(on_done))](

@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kMaxSubjectCount = 4096;
+constexpr size_t kMaxIdleSubjectCount = 4096;
 constexpr size_t kQuestionOverheadBytes = 320;
 constexpr size_t kMaxAttemptQuestionCount = 4096;
 // Bounds the load on a file system that is slow for every node.
@@ -31,13 +31,7 @@ void QueryBroker::handle_request(LinkId link, QueryRequest& request) {
   const auto exchange = coordinator_.find_exchange(request.gather);
   // The operation has ended, so no node waits for these answers.
   if (!exchange) return;
-  if (subjects_.size() >= kMaxSubjectCount) evict_idle_subjects();
-  const std::shared_ptr<MemoryBudget>& budget = label_memory_.get_budget();
-  if (labels_.get_byte_count() > budget->get_limit_bytes() / 8) {
-    labels_ = {};
-    invalidate_answers();
-  }
-  label_memory_.force_size(labels_.get_byte_count());
+  if (subjects_.size() >= kMaxIdleSubjectCount + busy_subject_count_) evict_idle_subjects();
   const TimePoint now = coordinator_.get_time();
   const QuerySource source{link, request.gather};
   AnswerSender sender(environment_, get_generation());
@@ -57,7 +51,7 @@ void QueryBroker::handle_request(LinkId link, QueryRequest& request) {
       const Digest key = compute_question_key(asked.subject, text);
       if (add_cached_answer(sender, source, key)) continue;
       // A question beyond the budget is dropped, and the next read asks it again.
-      const auto memory = reserve_memory(budget, kQuestionOverheadBytes + text.size()).value_or(nullptr);
+      const auto memory = reserve_memory(budget_, kQuestionOverheadBytes + text.size()).value_or(nullptr);
       if (memory || subject.questions.contains(key)) {
         auto& sources =
             subject.questions.try_emplace(key, Question{std::move(text), {}, memory}).first->second.sources;
@@ -90,10 +84,7 @@ void QueryBroker::add_debug_file(const DebugFileReport& report) {
     cancel_attempts(subject);
     begin_selection(subject);
   }
-  if (report.generation == get_generation()) invalidate_answers();
-}
-
-void QueryBroker::invalidate_answers() {
+  if (report.generation != get_generation()) return;
   answers_.clear();
   coordinator_.begin_answer_generation();
 }
@@ -320,9 +311,7 @@ void QueryBroker::publish_answers(Subject& subject, const Answers& answers, bool
     const auto question = subject.questions.extract(key);
     if (question.empty()) continue;
     const AnswerStatus status = get_status(answer);
-    Bytes bytes;
-    if (answer)
-      bytes = make_bytes(answer->bytes + (answer->claim ? labels_.assign_label(*answer->claim) : ""));
+    const Bytes bytes = answer ? make_bytes(std::string(answer->bytes)) : Bytes();
     if (status == AnswerStatus::kFinal) answers_.add_content(key, bytes);
     answer_count_ += answer.has_value();
     for (const QuerySource& source : question.mapped().sources) {
@@ -378,6 +367,7 @@ void QueryBroker::evict_idle_subjects() {
   std::erase_if(subjects_, [](const auto& entry) {
     return entry.second.questions.empty() && entry.second.attempts.empty();
   });
+  busy_subject_count_ = subjects_.size();
 }
 
 Counters QueryBroker::get_counters() const {

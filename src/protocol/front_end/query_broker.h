@@ -7,7 +7,6 @@
 #include <map>
 #include <set>
 
-#include "protocol/front_end/label_registry.h"
 #include "protocol/overlay/answer_sender.h"
 #include "protocol/overlay/coordinator.h"
 
@@ -16,7 +15,7 @@ namespace tgfs {
 class QueryBroker {
  public:
   QueryBroker(Environment& environment, Coordinator& coordinator, const std::shared_ptr<MemoryBudget>& budget)
-      : environment_(environment), coordinator_(coordinator), answers_(budget), label_memory_(budget) {}
+      : environment_(environment), coordinator_(coordinator), budget_(budget), answers_(budget) {}
 
   void handle_request(LinkId link, QueryRequest& request);
   Counters get_counters() const;
@@ -61,7 +60,6 @@ class QueryBroker {
   };
 
   void add_debug_file(const DebugFileReport& report);
-  void invalidate_answers();
   // Returns false if no cache has the answer.
   bool add_cached_answer(AnswerSender& sender, const QuerySource& source, const Digest& key);
   uint64_t get_generation() const { return coordinator_.get_session().answer_generation; }
@@ -89,10 +87,10 @@ class QueryBroker {
 
   Environment& environment_;
   Coordinator& coordinator_;
+  std::shared_ptr<MemoryBudget> budget_;
   ContentCache answers_;
-  MemoryReservation label_memory_;
-  LabelRegistry labels_;
   std::map<QuerySubject, Subject> subjects_;
+  size_t busy_subject_count_ = 0;  // That the last eviction has left.
   bool is_tick_scheduled_ = false;
   uint64_t request_count_ = 0;
   uint64_t answer_count_ = 0;

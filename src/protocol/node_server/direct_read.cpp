@@ -13,7 +13,8 @@ constexpr uint64_t kMaxDirectBytes = uint64_t{1} << 20;
 bool try_direct_read(NodeResources& resources, const OperationContext& context, const ByteRange& range,
                      std::span<const EntryPointer> members, Filter& filter) {
   ImmediateContents contents;
-  if (filter.may_block() || !resources.queries.read_at_once(members, range, context.number, contents))
+  if (filter.may_block() ||
+      !resources.queries.read_at_once(members, range, context.number, contents, filter.needs_function_ids()))
     return false;
   uint64_t byte_count = 0;
   for (const Result<Bytes>& content : contents) byte_count += content->owner ? content->view.size() : 0;

@@ -136,7 +136,7 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
                             Blocking blocking) {
     if (range_.is_size && !file.get_size()) return make_error(ENODATA, "a generated file has no size");
     return file.get_size() ? read_real_file(index, file, blocking)
-                           : reads.read_file(call_index, file, range_, blocking);
+                           : reads.read_file(call_index, file, range_, blocking, needs_function_ids_);
   }
 
   bool is_search_slow(uint64_t byte_count) const {
@@ -319,6 +319,7 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
   std::vector<std::string> relative_path_;
   std::string filter_name_;
   std::shared_ptr<Filter> filter_;
+  bool needs_function_ids_ = filter_->needs_function_ids();
   std::shared_ptr<const Members> members_;
   MemberCalls calls_;                           // Of all members.
   std::map<uint32_t, Error> undecided_causes_;  // By member index.

@@ -67,7 +67,7 @@ void add_undecided_match(OpenRecord& record, std::string_view name, const Error&
 Result<Bytes> read_predicate_file(const std::string& field_name, SuspendedReads& reads, size_t index,
                                   Entry& file, Blocking blocking) {
   constexpr uint64_t kMaxRealFileBytes = uint64_t{64} << 10;
-  if (!file.get_size()) return reads.read_file(index, file, {}, blocking);
+  if (!file.get_size()) return reads.read_file(index, file, {}, blocking, /*needs_function_ids=*/true);
   Result<Bytes> content = file.read({.length = kMaxRealFileBytes + 1}, blocking);
   if (!content) return content;
   if (content->view.size() > kMaxRealFileBytes)

@@ -41,13 +41,13 @@ std::optional<Error> explain_status(AnswerStatus status) {
 
 }  // namespace
 
-Result<Bytes> SuspendedReads::read_file(size_t index, Entry& file, const ByteRange& range,
-                                        Blocking blocking) {
-  QueryContext queries(*cache_, times_);
+Result<Bytes> SuspendedReads::read_file(size_t index, Entry& file, const ByteRange& range, Blocking blocking,
+                                        bool needs_function_ids) {
+  QueryContext queries(*cache_, times_, needs_function_ids);
   Result<Bytes> content = file.read_with_queries(range, blocking, queries);
   if (auto offer = queries.take_steps(); offer.first) {
     offered_steps_.hints = offer.second;
-    offered_steps_.run_step = [this, index, context = QueryContext(*cache_, times_),
+    offered_steps_.run_step = [this, index, context = QueryContext(*cache_, times_, needs_function_ids),
                                steps = std::move(offer.first)]() mutable {
       StepResult step = steps(context);
       if (const auto* result = std::get_if<Result<Bytes>>(&step)) finish_read(index, *result, context);
@@ -88,10 +88,11 @@ void QueryClient::expire_batches(uint64_t operation_number) {
 }
 
 bool QueryClient::read_at_once(std::span<const EntryPointer> files, const ByteRange& range,
-                               uint64_t operation_number, ImmediateContents& contents) {
+                               uint64_t operation_number, ImmediateContents& contents,
+                               bool needs_function_ids) {
   // Invariant: no read overtakes a queued call, or has the answers of a later generation than its own.
   if (!scheduler_.is_idle() || operation_number < generation_) return false;
-  QueryContext queries(*cache_, {.start_time = environment_.get_time()});
+  QueryContext queries(*cache_, {.start_time = environment_.get_time()}, needs_function_ids);
   contents.reserve(files.size());
   for (const EntryPointer& file : files) {
     if (file->get_delay() > Duration{} ||
@@ -148,7 +149,7 @@ bool QueryClient::advance_batch(const BatchPointer& pending) {
 void QueryClient::advance_member(const BatchPointer& pending, size_t index, Member& member) {
   while (!member.is_finished && !member.is_running) {
     collect_questions(*pending, *member.queries);
-    if (member.queries->has_missing_answers()) return;
+    if (member.queries->has_open_questions()) return;
     Result<Bytes> content = member.queries->run_continuation(Blocking::kForbidden);
     if (!would_block(content)) {
       record_content(member, std::move(content));

@@ -26,7 +26,8 @@ class SuspendedReads {
   // Precedes the reads.
   void set_times(const ReadTimes& times) { times_ = times; }
   // Reads `file` as the call `index` of the batch.
-  Result<Bytes> read_file(size_t index, Entry& file, const ByteRange& range, Blocking blocking);
+  Result<Bytes> read_file(size_t index, Entry& file, const ByteRange& range, Blocking blocking,
+                          bool needs_function_ids);
   // See CallBatch::take_steps.
   CallSteps take_steps() { return std::exchange(offered_steps_, {}); }
   std::vector<Read> take_reads();
@@ -78,7 +79,7 @@ class QueryClient {
   // Appends the contents of `files` without a batch. Returns false unless all are decided at once, so a read
   // whose content is discarded must change no later one.
   bool read_at_once(std::span<const EntryPointer> files, const ByteRange& range, uint64_t operation_number,
-                    ImmediateContents& contents);
+                    ImmediateContents& contents, bool needs_function_ids);
   // Sends the open questions of an operation again, because its request has arrived by another path.
   void repeat_questions(uint64_t operation_number);
   // Moves the deadline of an operation's running batches to the present.

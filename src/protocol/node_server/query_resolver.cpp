@@ -26,7 +26,7 @@ ResolveState make_result(QueryAnswers answers) {
   for (FileAnswer& answer : answers.answers) {
     if (byte_count >= kMaxAnswerBatchBytes) break;
     auto& added = state.answers.emplace_back();
-    const size_t size = answer.bytes.size() + (answer.claim ? answer.claim->label.size() : 0);
+    const size_t size = answer.bytes.size();
     if (size > kMaxAnswerBytes) continue;
     byte_count += size;
     added = std::move(answer);

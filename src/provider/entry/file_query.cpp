@@ -1,7 +1,7 @@
 #include "provider/entry/file_query.h"
 
 #include "base/common/text.h"
-#include "provider/entry/entry.h"
+#include "provider/entry/basic_entries.h"
 
 namespace tgfs {
 
@@ -54,6 +54,12 @@ void QueryContext::require_no_debug_file(const QuerySubject& subject, const Dige
   has_new_questions_ = true;
 }
 
+bool QueryContext::request_blocking() {
+  if (has_expired_) add_failure(make_answer_timeout_error());
+  needs_blocking_ = !may_block_ && !has_expired_;
+  return may_block_ && !has_expired_;
+}
+
 void QueryContext::add_failure(const Error& cause) {
   if (!failure_) failure_ = cause;
 }
@@ -75,6 +81,7 @@ std::vector<std::pair<Digest, QueryContext::MissingQuestion>> QueryContext::take
 
 void QueryContext::abandon_questions() {
   has_expired_ = true;
+  needs_blocking_ = false;
   while (!missing_questions_.empty())
     set_answer(missing_questions_.begin()->first, std::nullopt, make_answer_timeout_error());
 }
@@ -93,6 +100,9 @@ void QueryContext::set_answer(const Digest& key, const std::optional<Bytes>& ans
 }
 
 Result<Bytes> QueryContext::run_continuation(Blocking blocking) {
+  may_block_ = blocking == Blocking::kAllowed;
+  if (needs_blocking_ && !may_block_) return make_would_block_error();
+  needs_blocking_ = false;
   missing_questions_.clear();
   // A copy, because the continuation may replace itself.
   return Continuation(continuation_)(*this, blocking);
@@ -121,8 +131,7 @@ Result<Bytes> read_with_local_answers(absl::FunctionRef<Result<Bytes>(QueryConte
         if (result.quality == AnswerQuality::kNone) {
           failure = {EIO, "the symbols are unreadable"};
         } else {
-          const FileAnswer& found = result.answers[index];
-          answer = make_bytes(found.bytes + found.claim.value_or(LabelClaim()).label);
+          answer = make_bytes(std::move(result.answers[index].bytes));
         }
         queries.set_answer(compute_question_key(subject, questions[index]), answer, failure);
       }

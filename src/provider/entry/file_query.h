@@ -44,40 +44,11 @@ enum class AnswerQuality : uint8_t {
   kFull
 };
 
-// Tells whether two builds have the same function, or only the same name. Names are digests, and 0 is
-// unknown.
-struct LabelOrigin {
-  Digest build;          // Equal for copies of a file.
-  uint64_t address = 0;  // Of the symbol.
-  uint32_t path = 0;
-  uint32_t module = 0;            // The name of the program or library, without its version.
-  uint32_t source = 0;            // The source file of a static function.
-  std::vector<uint32_t> sources;  // All source files of the module, sorted, or none.
-  uint16_t machine = 0;
-  bool is_program = false;
-  bool is_static = false;         // A function of such a program may come from any library.
-  uint64_t size = 0;              // Of the function.
-  std::vector<uint32_t> exports;  // The symbols of a small library, sorted, or none.
-
-  TGFS_FIELDS(build, address, path, module, source, sources, machine, is_program, is_static, size, exports)
-};
-
-// Asks the front end to append the label of `owner`, a function of one build, to an answer. An owner keeps
-// the label of its first claim. If another function has that label, it gets an ordinal.
-struct LabelClaim {
-  LabelOrigin origin;
-  Digest owner;
-  std::string label;
-
-  TGFS_FIELDS(origin, owner, label)
-};
-
 struct FileAnswer {
   std::string bytes;
   bool is_exact = false;  // It is final whatever the quality.
-  std::optional<LabelClaim> claim;
 
-  TGFS_FIELDS(bytes, is_exact, claim)
+  TGFS_FIELDS(bytes, is_exact)
 };
 
 struct QueryAnswers {
@@ -179,10 +150,15 @@ class QueryContext {
     bool is_optional = false;
   };
 
-  explicit QueryContext(AnswerCache& cache, const ReadTimes& times = {})
-      : cache_(&cache), cache_version_(cache.get_version()), times_(times) {}
+  explicit QueryContext(AnswerCache& cache, const ReadTimes& times = {}, bool needs_function_ids = false)
+      : cache_(&cache),
+        cache_version_(cache.get_version()),
+        times_(times),
+        needs_function_ids_(needs_function_ids) {}
 
   const ReadTimes& get_times() const { return times_; }
+  // Whether a whole stack file must have kFunctionIdHeader and the IDs of its named functions.
+  bool needs_function_ids() const { return needs_function_ids_; }
   // For a read that returns EWOULDBLOCK: the caller may run `steps` instead of repeating the read.
   void offer_steps(Steps steps, const StepHints& hints) { offered_steps_ = {std::move(steps), hints}; }
 
@@ -194,7 +170,9 @@ class QueryContext {
   // Files with one `location` have the same search paths.
   void require_no_debug_file(const QuerySubject& subject, const Digest& location, std::string_view debug_link,
                              FileOpener open_file);
-  bool has_missing_answers() const { return !missing_questions_.empty(); }
+  // Returns whether the caller may block. If not, the continuation will run with that permission.
+  bool request_blocking();
+  bool has_missing_answers() const { return has_open_questions() || needs_blocking_; }
   // Makes the read undecided. The first cause is kept.
   void add_failure(const Error& cause);
   const std::optional<Error>& get_failure() const { return failure_; }
@@ -203,7 +181,7 @@ class QueryContext {
   bool needs_all_answers() const { return needs_all_answers_; }
   // Whether all answers so far are final. Only then may content that was computed from them be cached, for as
   // long as the cache has the same version.
-  bool is_decided() const { return missing_questions_.empty() && !failure_; }
+  bool is_decided() const { return !has_missing_answers() && !failure_; }
   // For a read that takes such content from a cache of its own.
   uint64_t get_cache_version();
   // Caches such content with the answers. `key` must cover all other inputs.
@@ -217,6 +195,7 @@ class QueryContext {
 
   // The remaining methods are for the node server.
   std::pair<Steps, StepHints> take_steps() { return std::exchange(offered_steps_, {}); }
+  bool has_open_questions() const { return !missing_questions_.empty(); }
   bool needs_continuation() const { return continuation_ && has_missing_answers(); }
   // Returns each missing question once, with its key.
   std::vector<std::pair<Digest, MissingQuestion>> take_new_questions();
@@ -236,6 +215,7 @@ class QueryContext {
   AnswerCache* cache_;
   uint64_t cache_version_;
   ReadTimes times_;
+  bool needs_function_ids_;
   std::pair<Steps, StepHints> offered_steps_;
   std::map<Digest, MissingQuestion> missing_questions_;
   std::map<QuerySubject, std::shared_ptr<QueryableFile>> files_;
@@ -243,6 +223,8 @@ class QueryContext {
   // Kept here as well as in the cache, so that a read ends even if its answers exceed the cache.
   std::map<Digest, std::optional<Bytes>> received_answers_;
   bool has_new_questions_ = false;
+  bool may_block_ = false;
+  bool needs_blocking_ = false;
   bool has_expired_ = false;
   bool needs_all_answers_ = false;
   bool has_used_answers_ = false;

@@ -16,6 +16,9 @@ LoadedTable load_table(DebugFileSearch& search, const QueryParameters& parameter
   switch (static_cast<Topic>(parameters.topic)) {
     case Topic::kFunctionName:
       return load_name_table(search, parameters.min_quality);
+    case Topic::kFileName:
+      return {AnswerQuality::kFull,
+              std::make_unique<ConstantTable>(std::string(search.get_loaded_file().get_name()))};
     case Topic::kSourceLines:
       return load_line_table(search);
     case Topic::kJitDescriptor:
@@ -86,8 +89,8 @@ class TableFile final : public QueryableFile {
 }  // namespace
 
 std::optional<Bytes> find_answer(QueryContext& queries, const unwind::LoadedFilePointer& file, Topic topic,
-                                 std::string_view question, uint32_t variant, bool is_optional) {
-  Digest identity = file->code->get_identity();
+                                 std::string_view question, uint64_t variant, bool is_optional) {
+  Digest identity = topic == Topic::kFileName ? Digest() : file->code->get_identity();
   identity.low ^= variant;
   const QuerySubject subject{identity, static_cast<uint8_t>(topic)};
   const auto open_file = [&file] { return std::make_shared<TableFile>(file); };

@@ -14,7 +14,8 @@ enum class Topic : uint8_t {
   kFrameVariables,
   kGlobalVariable,
   kJitDescriptor,
-  kExternalVariable
+  kExternalVariable,
+  kFileName
 };
 
 // What a resolver has loaded from a file for one topic. Not thread-safe.
@@ -27,6 +28,18 @@ class FileTable {
 
   // The encoded DebugLink of a missing file that could change the last answers, or an empty string.
   std::string missing_link;
+};
+
+class ConstantTable final : public FileTable {
+ public:
+  explicit ConstantTable(std::string answer) : answer_(std::move(answer)) {}
+
+  std::vector<FileAnswer> answer_questions(std::span<const std::string> questions) override {
+    return {questions.size(), {answer_}};
+  }
+
+ private:
+  std::string answer_;
 };
 
 struct LoadedTable {
@@ -48,8 +61,8 @@ Value take_value(std::string_view& bytes) {
 }
 
 // As QueryContext::find_answer, about a file of this node's processes. Only a node that asks with the same
-// `variant` answers.
+// `variant` answers. For kFileName, that alone is the subject.
 std::optional<Bytes> find_answer(QueryContext& queries, const unwind::LoadedFilePointer& file, Topic topic,
-                                 std::string_view question, uint32_t variant = 0, bool is_optional = false);
+                                 std::string_view question, uint64_t variant = 0, bool is_optional = false);
 
 }  // namespace tgfs::symbols

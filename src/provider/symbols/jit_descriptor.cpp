@@ -4,21 +4,6 @@
 #include "provider/symbols/symbol_search.h"
 
 namespace tgfs::symbols {
-namespace {
-
-class ConstantTable final : public FileTable {
- public:
-  explicit ConstantTable(std::string answer) : answer_(std::move(answer)) {}
-
-  std::vector<FileAnswer> answer_questions(std::span<const std::string> questions) override {
-    return {questions.size(), {answer_}};
-  }
-
- private:
-  std::string answer_;
-};
-
-}  // namespace
 
 // Every file of a process with generated code is asked, so no debug file is searched for or downloaded.
 LoadedTable load_jit_descriptor_table(DebugFileSearch& search) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/common/function_ids.h"
 #include "provider/symbols/demangle.h"
 #include "provider/unwind/frame_entry.h"
 
@@ -14,6 +15,7 @@ constexpr size_t kMaxEntryCount = 65536;
 constexpr size_t kMaxSectionCount = size_t{1} << 18;
 constexpr size_t kMaxTableBytes = size_t{4} << 20;
 constexpr size_t kMaxNameBytes = 4096;
+constexpr size_t kMaxComparedCodeBytes = size_t{64} << 10;
 constexpr size_t kMaxHintCount = 32;
 
 struct Descriptor {
@@ -56,6 +58,20 @@ std::string erase_abi_tags(std::string name) {
   for (size_t start = 0; (start = name.find("[abi:")) != std::string::npos;)
     name.erase(start, std::min(name.find(']', start), name.size()) + 1 - start);
   return name;
+}
+
+// Takes the code from the object, because the loaded code has the addresses of one process.
+std::string compute_function_id(unwind::Memory& memory, uint64_t object_address,
+                                std::span<const Elf64_Shdr> sections, const Elf64_Sym& symbol) {
+  std::string content = std::to_string(symbol.st_size);
+  if (symbol.st_shndx < sections.size() && sections[symbol.st_shndx].sh_type == SHT_PROGBITS) {
+    const Elf64_Shdr& text = sections[symbol.st_shndx];
+    const auto code =
+        read_table<char>(memory, object_address + text.sh_offset + (symbol.st_value - text.sh_addr),
+                         std::min<uint64_t>(symbol.st_size, kMaxComparedCodeBytes));
+    content.append(code.begin(), code.end());
+  }
+  return format_function_id(compute_digest(content));
 }
 
 }  // namespace
@@ -132,6 +148,8 @@ unwind::GeneratedFunction JitObjects::describe_function(unwind::Memory& memory, 
   if (symbol == nullptr) return function;
   function.name =
       erase_abi_tags(demangle_symbol(read_string(memory, object->address, object->strings, symbol->st_name)));
+  if (!function.name.empty())
+    function.name += compute_function_id(memory, object->address, object->sections, *symbol);
   if (auto rules = find_rules(memory, *object, address)) {
     rules->function_start = symbol->st_value;
     function.rules = std::make_shared<const unwind::FrameRules>(std::move(*rules));

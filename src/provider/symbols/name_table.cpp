@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 
 #include "base/common/communication_frames.h"
+#include "base/common/function_ids.h"
 #include "base/common/stack_formats.h"
 #include "base/common/text.h"
 #include "provider/symbols/demangle.h"
@@ -22,87 +22,34 @@ constexpr uint64_t kMaxComparedCodeBytes = 4096;
 // A pass over a larger `.symtab` takes milliseconds, so the exported symbols are tried first.
 constexpr uint64_t kLargeTableBytes = 65536 * sizeof(Elf64_Sym);
 
-// The name of each source file costs a read.
-constexpr size_t kMaxSourceCount = 64;
-constexpr size_t kMaxStaticSourceCount = 1024;  // With the objects of the C library.
-constexpr size_t kMaxExportCount = 128;
-constexpr size_t kMaxExportNameBytes = 16 << 10;
+// The ABI of the C library outlasts its versions, which also move functions between these files.
+const re2::LazyRE2 kCLibrary{R"((lib(c|dl|pthread|rt)(-[\d.]+)?|ld-(linux.*|musl.*|[\d.]+))\.so.*)"};
+// In a static program, these include functions of the C library.
+const re2::LazyRE2 kEntryFunction{"_start|__libc_start_.*|generic_start_main|main|MAIN__|_QQmain"};
 
-// These are in every module, or stand for several source files.
-const re2::LazyRE2 kToolchainSource{R"(|<.*>|.*\.o|.*crt.*|(abi-note|init|elf-init|static-reloc)\.[cS])"};
-const re2::LazyRE2 kToolchainSymbol{"_init|_fini|_edata|_+(bss_)?(start|end)_*"};
-// Versions of the C library distribute their functions differently over these files.
-const re2::LazyRE2 kCLibrary{R"((lib(c|dl|pthread|rt)|ld)[-.].*)"};
-const re2::LazyRE2 kVersionSuffix{R"((\.|-\d|-[0-9a-f]{8}\.).*)"};
-const re2::LazyRE2 kEntryFunction{"_start|main|MAIN__|_QQmain"};
-
-uint32_t digest_name(std::string_view name) { return static_cast<uint32_t>(compute_digest(name).low) | 1U; }
-
-uint32_t digest_source_name(std::string_view path) {
-  const std::string_view name = path.substr(path.rfind('/') + 1);
-  // A unit of Rust has a hash after its dot.
-  return RE2::FullMatch(name, *kToolchainSource) ? 0 : digest_name(name.substr(0, name.find('.')));
-}
-
-// Without the source files.
-LabelOrigin describe_module(const unwind::LoadedFile& file) {
-  const unwind::ElfImage& image = file.code->get_image();
-  std::string name(file.get_name());
-  LabelOrigin origin{.build = compute_digest(image.serialize_headers()),
-                     .path = digest_name(file.path),
-                     .machine = image.header.e_machine,
-                     .is_program = image.header.e_entry != 0 && name.find(".so") == std::string::npos};
-  if (RE2::FullMatch(name, *kCLibrary)) name = "libc";
-  RE2::Replace(&name, *kVersionSuffix, "");
-  origin.module = digest_name(name);
-  origin.is_static = origin.is_program && image.find_segment(PT_INTERP) == nullptr;
-  return origin;
-}
-
-// Without the symbols that depend on the toolchain or on the optimization.
-std::vector<uint32_t> digest_exports(ElfFile& file) {
-  const Section* table = file.find_section(SHT_DYNSYM);
-  if (table == nullptr || table->header.sh_size > kMaxExportCount * sizeof(Elf64_Sym) ||
-      table->header.sh_link >= file.get_sections().size())
-    return {};
-  const Elf64_Shdr& strings = file.get_sections()[table->header.sh_link].header;
-  if (strings.sh_type != SHT_STRTAB || strings.sh_size > kMaxExportNameBytes) return {};
-  std::vector<Elf64_Sym> symbols(table->header.sh_size / sizeof(Elf64_Sym));
-  std::string names(strings.sh_size, '\0');
-  file.read_bytes(table->header.sh_offset,
-                  {reinterpret_cast<char*>(symbols.data()), std::span(symbols).size_bytes()});
-  file.read_bytes(strings.sh_offset, names);
-  std::set<uint32_t> exports;
-  for (const Elf64_Sym& symbol : symbols) {
-    if (symbol.st_shndx == SHN_UNDEF || ELF64_ST_BIND(symbol.st_info) != STB_GLOBAL ||
-        symbol.st_name >= names.size())
-      continue;
-    if (const std::string_view name = &names[symbol.st_name]; !RE2::FullMatch(name, *kToolchainSymbol))
-      exports.insert(digest_name(name));
-  }
-  return {exports.begin(), exports.end()};
+// A position-independent program has the type of a library.
+bool is_program(const unwind::LoadedFile& file) {
+  return file.code->get_image().header.e_entry != 0 && file.get_name().find(".so") == std::string_view::npos;
 }
 
 // Precedes the label in an answer.
 struct NameHeader {
-  uint64_t end = 0;          // As in FoundSymbol.
-  uint32_t name_digest = 0;  // Unless it is 0, the answer holds only for files of this name.
-  uint32_t path_digest = 0;  // Unless it is 0, a file at another path may have another answer.
+  uint64_t end = 0;      // As in FoundSymbol.
+  uint64_t version = 0;  // Unless it is 0, a file with the same build ID and another version may differ.
 
-  TGFS_FIELDS(end, name_digest, path_digest)
+  TGFS_FIELDS(end, version)
 };
 
 class NameTable final : public FileTable {
  public:
   NameTable(SymbolTable symbols, const DebugFileSearch& search)
-      : symbols_(std::move(symbols)),
-        file_(search.get_file()),
-        code_(search.get_loaded_file().code),
-        file_name_(escape_control_characters(search.get_loaded_file().get_name())),
-        name_digest_(digest_name(search.get_loaded_file().get_name())),
-        origin_(describe_module(search.get_loaded_file())) {
+      : symbols_(std::move(symbols)), file_(search.get_file()), loaded_file_(search.get_loaded_file()) {
     const Section* all_symbols = file_ ? file_->find_section(SHT_SYMTAB) : nullptr;
     const Section* exports = file_ ? file_->find_section(SHT_DYNSYM) : nullptr;
+    if (all_symbols != nullptr && !get_image().build_id.empty()) {
+      if (const auto attributes = unwind::read_file_attributes(file_->get_descriptor()))
+        version_ = attributes->compute_version();
+    }
     if (all_symbols != nullptr && exports != nullptr &&
         all_symbols->header.sh_size > std::max(kLargeTableBytes, 4 * exports->header.sh_size))
       exports_.add_section(file_, *exports);
@@ -116,17 +63,11 @@ class NameTable final : public FileTable {
     std::vector<NameQuestion> sorted = decoded;
     std::sort(sorted.begin(), sorted.end());
     const std::map<NameQuestion, FoundSymbol> symbols = find_symbols(std::move(sorted));
-    if (!std::exchange(has_read_sources_, true)) read_sources();
     std::vector<FileAnswer> answers;
     for (const NameQuestion& question : decoded) {
       const FoundSymbol& symbol = symbols.at(question);
-      NameHeader header{symbol.end};
-      // `srun --bcast` names each host's copy of a program differently.
-      if (is_outside_build_id(symbol) && !origin_.is_program) header.name_digest = name_digest_;
-      // A build ID covers the names in DWARF.
-      if (is_outside_build_id(symbol) && file_->find_section(".debug_info") == nullptr)
-        header.path_digest = origin_.path;
-      answers.push_back({encode_value(header), !symbol.name.empty(), make_claim(question, symbol)});
+      const NameHeader header{symbol.end, is_outside_build_id(symbol) ? version_ : 0};
+      answers.push_back({encode_value(header) + format_label(question, symbol), !symbol.name.empty()});
     }
     return answers;
   }
@@ -148,72 +89,59 @@ class NameTable final : public FileTable {
     return symbols;
   }
 
-  // GNU ld leaves `.symtab` out of a build ID.
+  const unwind::ElfImage& get_image() const { return loaded_file_.code->get_image(); }
+
+  // GNU ld leaves `.symtab` out of a build ID, and `objcopy` changes it without a new one.
   bool is_outside_build_id(const FoundSymbol& symbol) const {
-    return (origin_.is_program ? !symbol.name.empty() : symbol.is_local) &&
-           !code_->get_image().build_id.empty() && file_ && file_->find_section(SHT_SYMTAB) != nullptr;
+    return is_program(loaded_file_) ? !symbol.name.empty() : symbol.is_local;
   }
 
-  void read_sources() {
-    std::set<uint32_t> sources;
-    for (const std::string& name :
-         symbols_.list_source_names(origin_.is_static ? kMaxStaticSourceCount : kMaxSourceCount))
-      sources.insert(digest_source_name(name));
-    sources.erase(0);
-    origin_.sources.assign(sources.begin(), sources.end());
-    if (file_ && !origin_.is_program && origin_.module != digest_name("libc"))
-      origin_.exports = digest_exports(*file_);
+  // A standard or the one-definition rule gives these names one meaning in every file. A weak C++ function is
+  // inline or an instance of a template.
+  bool is_identified_by_name(const FoundSymbol& symbol, std::string_view name) const {
+    return RE2::FullMatch(loaded_file_.get_name(), *kCLibrary) ||
+           RE2::FullMatch(symbol.name, *kEntryFunction) ||
+           (!symbol.is_local && is_communication_frame(name)) ||
+           (symbol.is_weak && symbol.name.starts_with("_Z"));
   }
 
-  // Copies of a file without a build ID are different subjects, so an owner consists of what copies share.
-  LabelClaim make_claim(const NameQuestion& question, const FoundSymbol& symbol) const {
-    const bool has_build_id = !code_->get_image().build_id.empty();
-    const auto compute_owner = [&](uint64_t start, const std::string& content) {
-      std::string bytes;
-      ByteWriter(bytes).write(origin_.build, start, symbol.name.empty(), content);
-      return compute_digest(bytes);
-    };
-    if (!symbol.name.empty()) {
-      const std::string name =
-          !has_build_id || origin_.is_program || is_outside_build_id(symbol) ? symbol.name : "";
-      LabelClaim claim{origin_,
-                       compute_owner(symbol.start, has_build_id ? name : name + read_code(symbol.start)),
-                       escape_control_characters(demangle_symbol(symbol.name))};
-      // These mean the same in every module. A weak C++ function is inline or an instance of a template.
-      if (RE2::FullMatch(symbol.name, *kEntryFunction) || is_communication_frame(claim.label) ||
-          (symbol.is_weak && symbol.name.starts_with("_Z"))) {
-        claim.origin = {origin_.build};
-      } else {
-        claim.origin.source = digest_source_name(symbol.source_name);
-      }
-      claim.origin.address = symbol.start;
-      claim.origin.size = symbol.end - symbol.start;
-      return claim;
+  std::string format_label(const NameQuestion& question, const FoundSymbol& symbol) const {
+    if (symbol.name.empty()) {
+      return format_unnamed_frame(escape_control_characters(loaded_file_.get_name()), question.address) +
+             compute_id(question.address, kMaxComparedCodeBytes);
     }
-    const Digest owner = compute_owner(question.address, has_build_id ? "" : read_code(question.address));
-    // Without its code the function is undecided, and must not take the label of an intact copy.
-    return {{has_build_id || file_ ? Digest() : owner},
-            owner,
-            format_unnamed_frame(file_name_, question.address)};
+    const std::string name = escape_control_characters(demangle_symbol(symbol.name));
+    return is_identified_by_name(symbol, name) ? name : name + compute_id(symbol.start, symbol.size);
   }
 
-  std::string read_code(uint64_t address) const {
-    const Elf64_Phdr* segment = code_->get_image().find_loaded_segment(address);
-    if (!file_ || segment == nullptr) return {};
-    const uint64_t offset = address - segment->p_vaddr;
-    std::string code(std::min(kMaxComparedCodeBytes, segment->p_memsz - offset), '\0');
-    file_->read_bytes(segment->p_offset + offset, code);
+  // Consists only of what all copies of a file share. With a build ID, that includes stripped copies.
+  std::string compute_id(uint64_t start, uint64_t size) const {
+    const unwind::ElfImage& image = get_image();
+    const Elf64_Phdr* segment = image.find_loaded_segment(start);
+    if (segment == nullptr) return format_function_id(compute_digest(image.serialize_headers()));
+    const std::string content = image.build_id.empty()
+                                    ? image.serialize_headers() + read_code(*segment, start, size)
+                                    : image.build_id;
+    // A linker also accepts a constant as the build ID.
+    return format_function_id(compute_digest(fmt::format("{} {} {}", start, segment->p_memsz, content)));
+  }
+
+  std::string read_code(const Elf64_Phdr& segment, uint64_t address, uint64_t size) const {
+    const uint64_t offset = address - segment.p_vaddr;
+    std::string code(std::min({size, kMaxComparedCodeBytes, segment.p_memsz - offset}), '\0');
+    if (file_) {
+      file_->read_bytes(segment.p_offset + offset, code);
+    } else if (const auto memory = loaded_file_.open_memory()) {
+      memory->read_bytes(loaded_file_.load_bias + address, std::as_writable_bytes(std::span(code)));
+    }
     return code;
   }
 
   SymbolTable symbols_;
-  SymbolTable exports_;  // Empty unless `symbols_` is large.
-  ElfFilePointer file_;  // May be null.
-  std::shared_ptr<const unwind::CodeFile> code_;
-  std::string file_name_;
-  uint32_t name_digest_;
-  LabelOrigin origin_;
-  bool has_read_sources_ = false;
+  SymbolTable exports_;                    // Empty unless `symbols_` is large.
+  ElfFilePointer file_;                    // May be null.
+  const unwind::LoadedFile& loaded_file_;  // The table's owner keeps it.
+  uint64_t version_ = 0;                   // Of a file that has a build ID and `.symtab`.
 };
 
 bool add_section(SymbolTable& symbols, const ElfFilePointer& file, uint32_t type) {
@@ -236,29 +164,35 @@ struct NameAnswer {
 
 std::optional<NameAnswer> find_name(QueryContext& queries, const unwind::LoadedFilePointer& file,
                                     std::string_view question) {
-  // Bounds the resolvers and round trips for a file of which each host or rank has its own copy.
-  constexpr uint32_t kMaxPathCount = 4;
-  const auto find_variant = [&](uint32_t variant, bool is_optional) -> std::optional<NameAnswer> {
+  const auto find_variant = [&](uint64_t variant, bool is_optional) -> std::optional<NameAnswer> {
     auto bytes = find_answer(queries, file, Topic::kFunctionName, question, variant, is_optional);
     if (!bytes) return std::nullopt;
     const auto header = take_value<NameHeader>(bytes->view);
     return NameAnswer{header, std::move(*bytes)};
   };
-  uint32_t variant = 0;
-  std::optional<NameAnswer> name = find_variant(variant, /*is_optional=*/false);
-  if (!name || file->is_deleted) return name;
-  if (name->header.name_digest != 0 && name->header.name_digest != digest_name(file->get_name())) {
-    variant = digest_name(file->get_name());
-    name = find_variant(variant, /*is_optional=*/false);
+  std::optional<NameAnswer> name = find_variant(0, /*is_optional=*/false);
+  if (!name || name->header.version == 0) return name;
+  if (*file->version == unwind::LoadedFile::kUnreadVersion) {
+    if (!queries.request_blocking()) return name;
+    file->load_version();
   }
-  // Each variant is asked, and so answered, only for the paths that no earlier one has served.
-  for (uint32_t index = 1; index < kMaxPathCount; ++index) {
-    if (!name || name->header.path_digest == 0 || name->header.path_digest == digest_name(file->path)) break;
-    auto other_name = find_variant(variant + index, /*is_optional=*/true);
-    if (!other_name) break;
-    name = std::move(other_name);
-  }
-  return name;
+  // On a shared file system the resolver has read this very inode. One that is deleted or does not answer
+  // keeps the names of the resolver's copy.
+  const uint64_t version = *file->version;
+  if (version == name->header.version || version == unwind::LoadedFile::kUnreachableVersion) return name;
+  auto own_name = find_variant(version, /*is_optional=*/true);
+  return own_name ? own_name : name;
+}
+
+// `srun --bcast` names each host's copy of a program differently. Copies without a build ID have different
+// resolvers, so the ID of an unnamed function selects the one that supplies the name.
+Bytes unify_file_name(QueryContext& queries, const unwind::LoadedFilePointer& file, uint64_t address,
+                      Bytes label) {
+  if (!file->code->get_image().build_id.empty() || !is_program(*file)) return label;
+  const std::string_view id = split_frame(label.view).id;
+  const auto name = find_answer(queries, file, Topic::kFileName, "", compute_digest(id).low ^ address);
+  return name ? make_bytes(format_unnamed_frame(escape_control_characters(name->view), address).append(id))
+              : label;
 }
 
 }  // namespace
@@ -280,11 +214,18 @@ LoadedTable load_name_table(DebugFileSearch& search, AnswerQuality min_quality) 
 }
 
 // The first question is about the function's start, so a thread that spins in it needs no new answer.
-Bytes find_function_label(QueryContext& queries, const unwind::Frame& frame) {
+Bytes find_function_label(QueryContext& queries, const unwind::Frame& frame, bool has_id) {
   NameQuestion question{frame.function_start.value_or(frame.address), frame.function_start.has_value()};
   while (auto name = find_name(queries, frame.file, encode_value(question))) {
-    if (!question.is_function_start || frame.address < name->header.end) return std::move(name->label);
-    question = {frame.address, false};  // One record of call frame information covers several symbols.
+    if (question.is_function_start && frame.address >= name->header.end) {
+      question = {frame.address, false};  // One record of call frame information covers several symbols.
+      continue;
+    }
+    Bytes& label = name->label;
+    if (is_unnamed_frame(label.view))
+      return unify_file_name(queries, frame.file, question.address, std::move(label));
+    if (!has_id) label.view = split_frame(label.view).name;
+    return std::move(label);
   }
   return {};
 }

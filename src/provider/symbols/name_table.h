@@ -11,7 +11,8 @@ namespace tgfs::symbols {
 LoadedTable load_name_table(DebugFileSearch& search, AnswerQuality min_quality);
 
 // Returns the label, without control characters, of the function of `frame`, which has a file: its demangled
-// name, or else `[FILE+0xOFFSET]`. It is empty if the answer is missing.
-Bytes find_function_label(QueryContext& queries, const unwind::Frame& frame);
+// name, or else `[FILE+0xOFFSET]` and its ID. `has_id` adds the ID to a name that needs one. It is empty if
+// the answer is missing.
+Bytes find_function_label(QueryContext& queries, const unwind::Frame& frame, bool has_id = false);
 
 }  // namespace tgfs::symbols

@@ -1,5 +1,6 @@
 #include "provider/symbols/stack_text.h"
 
+#include "base/common/function_ids.h"
 #include "base/common/stack_formats.h"
 #include "base/common/text.h"
 #include "provider/symbols/line_table.h"
@@ -8,15 +9,16 @@
 namespace tgfs::symbols {
 
 void append_frame(std::string& text, const unwind::Frame& frame, FrameStyle style, std::string_view indent,
-                  QueryContext& queries) {
+                  QueryContext& queries, bool has_function_id) {
   const bool has_lines = style == FrameStyle::kSource;
   text += indent;
   if (!frame.file) {
     if (is_unnamed_frame(frame.text))
       queries.add_failure({EIO, "the headers of a mapped file are unreadable, so symbols are missing"});
-    text +=
+    const std::string label =
         escape_control_characters(has_lines && !frame.source_text.empty() ? frame.source_text : frame.text);
-  } else if (const Bytes label = find_function_label(queries, frame); !label.view.empty()) {
+    text += has_function_id ? label : remove_function_ids(label);
+  } else if (const Bytes label = find_function_label(queries, frame, has_function_id); !label.view.empty()) {
     text += label.view;
   } else {
     text += format_unnamed_frame(escape_control_characters(frame.file->get_name()),

@@ -149,13 +149,11 @@ void SymbolTable::add_symbols(std::span<const Elf64_Sym> symbols, std::string na
        }});
 }
 
-std::vector<SymbolTable::Source> SymbolTable::read_symbols(
-    const UnloadedSection& section, size_t begin, size_t end,
-    const std::function<void(std::span<const Symbol>)>& visit) const {
+void SymbolTable::read_symbols(const UnloadedSection& section, size_t begin, size_t end,
+                               const std::function<void(std::span<const Symbol>)>& visit) const {
   const auto& [file, header, table_index] = section;
   std::vector<Elf64_Sym> entries;
   std::vector<Symbol> part;
-  std::vector<Source> sources;
   std::map<uint32_t, bool> mapping_names;
   for (size_t index = begin; index < end; index += kSymbolsPerRead) {
     entries.resize(std::min(kSymbolsPerRead, end - index));
@@ -166,12 +164,7 @@ std::vector<SymbolTable::Source> SymbolTable::read_symbols(
     part.clear();
     append_symbols(entries, file->get_sections(), table_index, index, part);
     visit(part);
-    for (size_t offset = 0; offset < entries.size(); ++offset) {
-      if (ELF64_ST_TYPE(entries[offset].st_info) == STT_FILE)
-        sources.push_back({table_index, static_cast<uint32_t>(index + offset + 1), entries[offset].st_name});
-    }
   }
-  return sources;
 }
 
 void SymbolTable::load_sections() {
@@ -188,51 +181,32 @@ FoundSymbol SymbolTable::describe_symbol(const Symbol& symbol, uint64_t end) con
   const TableReader& reader = readers_[symbol.table_index];
   const Elf64_Sym entry = reader.read_entry(symbol.entry_number - 1);
   const std::string name = reader.read_name(entry.st_name);
-  FoundSymbol found{.name = name.starts_with('$') ? "" : name.substr(0, name.find('@')),
-                    .end = end,
-                    .start = symbol.start,
-                    .is_weak = ELF64_ST_BIND(entry.st_info) == STB_WEAK,
-                    .is_local = ELF64_ST_BIND(entry.st_info) == STB_LOCAL};
-  // A hidden symbol was external until the link, and may follow any source file.
-  if (!found.is_local || ELF64_ST_VISIBILITY(entry.st_other) != STV_DEFAULT) return found;
-  const auto next = std::ranges::upper_bound(sources_, Source{symbol.table_index, symbol.entry_number});
-  if (next != sources_.begin() && next[-1].table_index == symbol.table_index)
-    found.source_name = reader.read_name(next[-1].name_offset);
-  return found;
-}
-
-std::vector<std::string> SymbolTable::list_source_names(size_t max_count) const {
-  std::vector<std::string> names;
-  if (sources_.size() > max_count) return names;
-  for (const Source& source : sources_)
-    names.push_back(readers_[source.table_index].read_name(source.name_offset));
-  return names;
+  return {.name = name.starts_with('$') ? "" : name.substr(0, name.find('@')),
+          .end = end,
+          .start = symbol.start,
+          .size = symbol.size,
+          .is_weak = ELF64_ST_BIND(entry.st_info) == STB_WEAK,
+          .is_local = ELF64_ST_BIND(entry.st_info) == STB_LOCAL};
 }
 
 std::vector<FoundSymbol> SymbolTable::find_symbols(std::span<const NameQuestion> questions) {
   if (std::exchange(has_made_pass_, true)) load_sections();
-  using Slice = std::pair<std::vector<Interval>, std::vector<Source>>;
   std::vector<Interval> intervals(questions.size() + 1);
   for (const UnloadedSection& section : unloaded_sections_) {
     const auto scan_slice = [&](size_t begin, size_t end) {
       std::vector<Interval> slice_intervals(intervals.size());
-      auto sources = read_symbols(section, begin, end, [&](std::span<const Symbol> part) {
-        add_to_intervals(part, questions, slice_intervals);
-      });
-      return Slice(std::move(slice_intervals), std::move(sources));
-    };
-    const auto add_slice = [&](const Slice& slice) {
-      merge_intervals(intervals, slice.first);
-      sources_.insert(sources_.end(), slice.second.begin(), slice.second.end());
+      read_symbols(section, begin, end,
+                   [&](std::span<const Symbol> part) { add_to_intervals(part, questions, slice_intervals); });
+      return slice_intervals;
     };
     const size_t count = count_symbols(section.header);
     const size_t slice_size = std::max(kMinSliceSymbolCount, count / kMaxSliceCount + 1);
-    std::vector<std::future<Slice>> later_slices;
+    std::vector<std::future<std::vector<Interval>>> later_slices;
     // The default policy runs a slice on this thread if no other can start.
     for (size_t begin = slice_size; begin < count; begin += slice_size)
       later_slices.push_back(std::async(scan_slice, begin, std::min(count, begin + slice_size)));
-    add_slice(scan_slice(0, std::min(count, slice_size)));
-    for (auto& slice : later_slices) add_slice(slice.get());
+    merge_intervals(intervals, scan_slice(0, std::min(count, slice_size)));
+    for (auto& slice : later_slices) merge_intervals(intervals, slice.get());
   }
   add_to_intervals(symbols_, questions, intervals);
   for (size_t index = questions.size(); index-- > 0;) {

@@ -18,10 +18,10 @@ struct NameQuestion {
 };
 
 struct FoundSymbol {
-  std::string name;         // Mangled, without its version. Empty if no symbol covers the address.
-  uint64_t end = 0;         // The same holds for the addresses of the function up to this one.
-  uint64_t start = 0;       // Of the symbol.
-  std::string source_name;  // The source file of a local symbol, if the table has it.
+  std::string name;    // Mangled, without its version. Empty if no symbol covers the address.
+  uint64_t end = 0;    // The same holds for the addresses of the function up to this one.
+  uint64_t start = 0;  // Of the symbol.
+  uint64_t size = 0;
   bool is_weak = false;
   bool is_local = false;
 };
@@ -37,9 +37,6 @@ class SymbolTable {
   // The first pass reads the sections in parts, and only a second pass keeps their symbols. Most files get
   // one batch of questions, for which the page faults of a large table would cost more than the pass.
   std::vector<FoundSymbol> find_symbols(std::span<const NameQuestion> questions);
-  // Follows `find_symbols`. Returns the names of the source files, or none if there are more than
-  // `max_count`.
-  std::vector<std::string> list_source_names(size_t max_count) const;
 
   struct Symbol {
     uint64_t start = 0;
@@ -56,23 +53,14 @@ class SymbolTable {
     uint32_t table_index;
   };
 
-  struct Source {
-    uint32_t table_index;
-    uint32_t entry_number;  // The local symbols of a source file follow its entry.
-    uint32_t name_offset;
-
-    auto operator<=>(const Source&) const = default;
-  };
-
   struct TableReader {
     std::function<Elf64_Sym(size_t index)> read_entry;
     std::function<std::string(uint32_t offset)> read_name;
   };
 
-  // Visits the code symbols among the entries from `begin` to `end`, in parts, and returns the source files.
-  // Thread-safe.
-  std::vector<Source> read_symbols(const UnloadedSection& section, size_t begin, size_t end,
-                                   const std::function<void(std::span<const Symbol>)>& visit) const;
+  // Visits the code symbols among the entries from `begin` to `end`, in parts. Thread-safe.
+  void read_symbols(const UnloadedSection& section, size_t begin, size_t end,
+                    const std::function<void(std::span<const Symbol>)>& visit) const;
   void load_sections();
   FoundSymbol describe_symbol(const Symbol& symbol, uint64_t end) const;
 
@@ -80,7 +68,6 @@ class SymbolTable {
   std::vector<UnloadedSection> unloaded_sections_;
   bool has_made_pass_ = false;
   std::vector<TableReader> readers_;             // By table index.
-  std::vector<Source> sources_;                  // Sorted.
   std::vector<Section> complete_code_sections_;  // In which every function has a symbol.
 };
 

@@ -2,7 +2,7 @@
 
 #include <re2/re2.h>
 
-#include "base/common/stack_formats.h"
+#include "base/common/function_ids.h"
 #include "tgfs/stacks/range_union.h"
 #include "tgfs/stacks/render.h"
 
@@ -23,7 +23,7 @@ struct Comparison {
   StackChanges stacks;
   RangeSet moved_ranks;  // They are in both reports, with different stacks in any two samples.
   RangeSet unmoved_ranks;
-  RangeSet undecided_ranks;  // They missed a sample, or only the numbers of two sessions' labels differ.
+  RangeSet undecided_ranks;  // They missed a sample, or only the IDs of functions differ.
   RangeSet only_earlier_ranks;
   RangeSet only_later_ranks;
 };
@@ -37,8 +37,9 @@ RangeSet list_changed_ranks(const StackChanges& stacks) {
   return ranks.take_set();
 }
 
-StackChanges remove_ordinals(const StackChanges& stacks) {
-  const RE2 pattern(fmt::format(R"((?:{}\d+)+( at |$))", kOrdinalPrefix));
+// Reports up to 0.4 have decimal ordinals instead.
+StackChanges remove_ids(const StackChanges& stacks) {
+  const RE2 pattern(fmt::format(R"((?:{}[\da-f]+)+( at |$))", kFunctionIdPrefix));
   StackChanges result;
   for (const auto& [frames, change] : stacks) {
     std::vector<std::string> names = frames;
@@ -70,8 +71,8 @@ Comparison compare_reports(const Report& earlier, Report& later) {
   const RangeSet common_ranks = earlier_ranks & later.sampled_ranks;
   const RangeSet unmoved_ranks =
       (convert_ranks(get_unmoved_ranks(earlier)) & get_unmoved_ranks(later)) - list_changed_ranks(stacks);
-  // Each session numbers equally named functions in the order in which it sees them.
-  if (earlier.session_id.empty() || earlier.session_id != later.session_id) stacks = remove_ordinals(stacks);
+  // A report has only the IDs that its own stacks need, and a rebuild changes them.
+  stacks = remove_ids(stacks);
   comparison.moved_ranks =
       (list_changed_ranks(stacks) | convert_ranks(earlier.moved_ranks) | later.moved_ranks) & common_ranks;
   comparison.unmoved_ranks = (unmoved_ranks & common_ranks) - comparison.moved_ranks;

@@ -41,6 +41,7 @@ struct Options {
   bool shows_native_frames = false;
   bool shows_threads = false;
   bool shows_children = false;
+  bool merges_by_name = false;
   bool stops_job = false;
   std::string evidence_path;                  // Gets the input of the diagnosis.
   std::string load_path;                      // A saved report to show instead of a job.

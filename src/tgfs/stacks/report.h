@@ -38,9 +38,7 @@ struct JobDiagnosis : diagnosis::Diagnosis {
 
 struct Report {
   std::string job;
-  // Reports with one ID have the same numbers in the labels of equally named functions. Empty if it is
-  // unknown.
-  std::string session_id;
+  std::string session_id;  // Empty if it is unknown.
   // The group result of the last partial sample, or else of the first sample, without its data.
   tools::GroupReport accounting;
   std::vector<StackClass> classes;  // Smallest first.

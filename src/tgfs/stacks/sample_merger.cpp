@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/common/communication_frames.h"
+#include "base/common/function_ids.h"
 #include "base/common/lines.h"
 #include "base/common/stack_formats.h"
 #include "base/common/text.h"
@@ -26,7 +27,7 @@ SampleMerger::SampleMerger(std::string_view cut, bool has_threads, RankNames ran
       has_threads_(has_threads),
       report_{.rank_names = std::move(rank_names)} {
   if (auto pattern = LinePattern::compile(cut); pattern && !cut.empty())
-    cut_pattern_.emplace(std::move(*pattern)).ignore_ordinals();
+    cut_pattern_.emplace(std::move(*pattern)).ignore_function_ids();
 }
 
 std::vector<SampleMerger::Frames> SampleMerger::parse_stacks(const std::string& content) const {
@@ -78,6 +79,26 @@ void SampleMerger::add_sample(tools::GroupReport result) {
   if (report_.sample_count == 0 || result.document.at("status") != "complete")
     report_.accounting = std::move(result);
   ++report_.sample_count;
+}
+
+void prune_function_ids(std::vector<StackClass>& classes) {
+  const auto list_frames = [](const StackClass& item) {
+    return std::vector<std::string_view>(item.frames.begin(), item.frames.end());
+  };
+  const auto has_id = [](const StackClass& item) {
+    return std::ranges::any_of(item.frames,
+                               [](const std::string& frame) { return !split_frame(frame).id.empty(); });
+  };
+  if (std::ranges::none_of(classes, has_id)) return;
+  FunctionIdPruner pruner;
+  for (const StackClass& item : classes) pruner.add_names(list_frames(item));
+  for (const StackClass& item : classes) pruner.add_callers(list_frames(item));
+  for (StackClass& item : classes) {
+    const std::vector<bool> is_needed = pruner.find_needed_ids(list_frames(item));
+    for (size_t index = 0; index < item.frames.size(); ++index) {
+      if (!is_needed[index]) item.frames[index] = remove_function_ids(item.frames[index]);
+    }
+  }
 }
 
 Report SampleMerger::take_report() {

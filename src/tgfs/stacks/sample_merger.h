@@ -8,6 +8,9 @@
 
 namespace tgfs::stacks {
 
+// Removes the function IDs that `classes` do not need, once a report has all its stacks.
+void prune_function_ids(std::vector<StackClass>& classes);
+
 class SampleMerger {
  public:
   // `cut` is empty, or a valid value of that filter option. With `has_threads`, contents have the format of

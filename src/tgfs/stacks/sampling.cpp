@@ -65,6 +65,8 @@ void find_representatives(client::Session& session, const Options& options, clie
 std::string make_stack_path(const Options& options, std::string selection) {
   // A cut at the node would drop the later threads too.
   if (!options.cut.empty() && !options.shows_threads) selection += tools::format_option("cut", options.cut);
+  // Each sample alone would keep other IDs, which would look like movement.
+  selection += options.merges_by_name ? ":function_ids=none" : ":function_ids=all";
   if (!options.needs_class_ranks()) selection += ":counts_only=true";
   return fmt::format("{}:format=json/{}{}{}", selection, options.shows_native_frames ? "native_" : "",
                      options.shows_threads ? "thread_stacks" : "stack", options.shows_lines ? "_source" : "");
@@ -111,6 +113,7 @@ Result<Report> sample_job(client::Session& session, const Options& options, clie
     if (const Status status = add_child_stacks(session, options, merger, report); !status)
       return forward_error(status);
   }
+  prune_function_ids(report.classes);
   if (!observer) return report;
   // The stacks are a result by themselves.
   const auto diagnosis = observer->and_then(

@@ -173,6 +173,8 @@ void add_sampling_options(CLI::App& command, Options& options) {
   command.add_flag("--children", options.shows_children, "Shows each rank's descendants below it.");
   command.add_flag("--native", options.shows_native_frames,
                    "Shows a Python interpreter's own frames instead of the Python frames.");
+  command.add_flag("--by-name", options.merges_by_name,
+                   "Merges functions with equal names, such as those of two builds.");
   command.add_flag("--stop", options.stops_job,
                    "Stops the ranks during the read, and resumes them afterwards.");
   add_option("--ranks", "SET", options.ranks, "The ranks, such as 0-15,32.")->check(check_ranks);

@@ -1,5 +1,5 @@
 #!/bin/bash
-# Two static functions are named `helper`, so one is labeled `helper #2`. `--cut` ignores that number, also with
+# Two static functions are named `helper`, and have different IDs. `--cut` ignores the ID, also with
 # `--threads`.
 . "$CASE_COMMON"
 trigger=1

@@ -1,7 +1,6 @@
 #!/bin/bash
-# Two ranks wait in different functions named `helper`. The second keeps its label after a read of 8,000 other functions, whose
-# labels exceed an eighth of the memory budget. With trigger=0 those are not read.
-# expected_failure: race
+# Two ranks wait in different functions named `helper`. The second keeps its ID after a read of 8,000 other functions with a
+# small memory budget, and in the next session. With trigger=0 those are not read.
 . "$CASE_COMMON"
 trigger=1
 for index in 0 1; do echo "static void helper(void) { pause(); } void start$index(void) { helper(); }" > "helper$index.c"; done
@@ -15,8 +14,13 @@ END
 start_job 42 ./program
 wait_until_idle
 start_session --memory-budget 16
-for rank in 0 1; do run_tgfs read "jobs/job/$rank/stack"; done
+read_label() { tgfs read "jobs/job/@$1:function_ids=all/stack" | grep -Eo 'helper #[0-9a-f]{8}$'; }
+first_label=$(read_label 0)
+second_label=$(read_label 1)
+[[ $first_label != "$second_label" ]] || fail_case "both functions have the label $first_label"
 ((!trigger)) || tgfs read jobs/job/@2-41/stack > /dev/null
 run_tgfs read jobs/job/1/stack_source
-run_tgfs read jobs/job/1/stack
-expect_output '^helper #2$'
+expect_equal 'label after the read' "$second_label" "$(read_label 1)"
+run_tgfs down
+start_session
+expect_equal 'label in the next session' "$second_label" "$(read_label 1)"

@@ -1,7 +1,6 @@
 #!/bin/bash
 # During a session, a program is rebuilt with only a function renamed, which keeps its build ID. The new job shows the new name.
 # With trigger=0 it is built with -g.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_session

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Two ranks run different generated code that is registered under one name. They are in different classes.
 # With trigger=0 the names differ.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c host -rdynamic << 'END'

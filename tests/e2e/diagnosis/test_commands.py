@@ -119,15 +119,18 @@ def test_comparison_names_the_ranks_that_moved(simulation, tmp_path):
     assert f"Moved: [1 rank: {SPINNING_RANK}]" in simulation.run("stacks", "--compare", earlier).stdout
 
 
-@pytest.mark.parametrize(("later_session_id", "expected"), [("a", ("0", "")), ("b", ("", "0"))])
-def test_label_numbers_are_compared_only_within_a_session(simulation, tmp_path, later_session_id, expected):
+@pytest.mark.parametrize(
+    ("later_frame", "expected"),
+    [
+        ("step #3fa9c2d1 at a.c:1", ("", "0")),
+        ("step #2 at a.c:1", ("", "0")),
+        ("step #3fa9c2d1 at a.c:2", ("0", "")),
+    ],
+)
+def test_function_ids_alone_do_not_prove_movement(simulation, tmp_path, later_frame, expected):
     report = simulation.run_json("stacks", "--ranks", "0", "--format", "json")
     assert report["session_id"] == simulation.run_json("stacks", "--format", "json")["session_id"]
-    for name, session_id, frame in (
-        ("earlier", "a", "step at a.c:1"),
-        ("later", later_session_id, "step #2 at a.c:1"),
-    ):
-        report["session_id"] = session_id
+    for name, frame in (("earlier", "step at a.c:1"), ("later", later_frame)):
         report["classes"][0]["frames"] = ["main", frame]
         (tmp_path / name).write_text(json.dumps(report))
     changes = simulation.run_json(

@@ -68,11 +68,12 @@ def read_lines(session, process, name="stack"):
 
 
 def wait_for_frames(session, process, last_frames):
-    """Return the stack once it ends with `last_frames`, without the suffixes of the compiler's clones."""
+    """Return the stack once it ends with `last_frames`, without function IDs and suffixes of clones."""
 
     def read_if_ready():
         frames = [
-            re.sub(r"\.(constprop|isra)\.\d+|^__libc_(?=pause)", "", f) for f in read_lines(session, process)
+            re.sub(r"\.(constprop|isra)\.\d+|^__libc_(?=pause)| #[0-9a-f]{8}$", "", f)
+            for f in read_lines(session, process)
         ]
         return frames if frames[-len(last_frames) :] == last_frames else None
 
@@ -171,9 +172,7 @@ def test_library_that_takes_the_address_of_another_has_its_own_frames(session, t
     paths = [compile_library(tmp_path / f"{name}.so", name, link_options) for name in names]
     with run_target(compile_program(tmp_path), "libraries", *paths) as process:
         for name in names:
-            # Without build IDs, the two functions have equal code in files with equal headers, like copies.
-            caller = "run_library #2" if (build_id, name) == ("sha1", "read_grid") else "run_library"
-            wait_for_frames(session, process, ["load_libraries", caller, name, "read"])
+            wait_for_frames(session, process, ["load_libraries", "run_library", name, "read"])
             loaded_paths = {Path(line.split()[0]) for line in read_lines(session, process, "maps")}
             assert loaded_paths & set(paths) == {tmp_path / f"{name}.so"}
             process.stdin.write(b"\n")

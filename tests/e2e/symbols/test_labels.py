@@ -1,4 +1,4 @@
-"""A function has one label, no other function has it, and what depends on a failed lookup is undecided."""
+"""Functions are told apart by their content, and what depends on a failed lookup is undecided."""
 
 import json
 import re
@@ -16,6 +16,8 @@ from tgfs_testing.session import CommandError
 COMPILE_LIBRARY = """gcc -O2 -g -shared -fPIC -Dmain=run_solver -o libsolver.so solver.c
     echo 'int run_solver(void); int main(void) { return run_solver() + 1; }' > main.c
     gcc -o solver main.c -L. -lsolver -Wl,-rpath,'$ORIGIN'"""
+
+ID = " #[0-9a-f]{8}"
 
 
 def read_result(hosts, options=""):
@@ -36,55 +38,109 @@ def test_unnamed_functions_of_two_files_with_one_name_have_different_labels(host
     first = build_solver(tmp_path / "0", compile_stripped)
     second = build_solver(tmp_path / "1", f"sed -i 's/is_done = 1/is_done = 7/' solver.c; {compile_stripped}")
     hosts.start_hosts([first, second])
+    labels = [
+        hosts.session.run("read", f"jobs/solver/{rank}/stack").stdout.splitlines()[-2] for rank in (0, 2)
+    ]
+    assert all(re.fullmatch(rf"\[solver\+0x\w+]{ID}", label) for label in labels)
+    assert labels[0] != labels[1]
+    assert labels[0].split()[0] == labels[1].split()[0]
     classes = hosts.read_classes()
-    plain_label, numbered_label = sorted([classes["0"][-1], classes["2-3"][-1]])
-    assert re.fullmatch(r"\[solver\+0x\w+]", plain_label)
-    assert numbered_label == f"{plain_label} #2"
+    assert [classes["0"][-1], classes["2-3"][-1]] == labels
+    result = read_result(hosts, r":where=stack~^\[solver.0x\w+\]$")
+    assert result["members"]["ok"] == "0-3"
+    assert all(label in json.dumps(result["result"]) for label in labels)
 
 
-def test_static_functions_with_one_name_have_different_labels_that_both_match_the_name(hosts, tmp_path):
-    script = """gcc -O2 -c -Dmain=run_first -Dis_done=first_flag solver.c -o first.o
-        gcc -O2 -c -Dmain=run_second solver.c -o second.o
-        echo 'char* getenv();
-          int main(void) { return *getenv("HOST") & 1 ? run_second() : run_first(); }' > main.c
-        gcc -w -o solver main.c first.o second.o"""
+def test_static_functions_with_one_name_are_told_apart_where_their_callers_are_equal(hosts, tmp_path):
+    script = """for index in 0 1; do
+          echo "static void helper(void) { pause(); } void (*helper$index)(void) = helper;" > $index.c
+        done
+        echo 'char* getenv(); extern void (*helper0)(void), (*helper1)(void);
+          int main(void) { (*getenv("HOST") & 1 ? helper1 : helper0)(); }' > main.c
+        gcc -w -g -o solver main.c 0.c 1.c"""
     hosts.start_hosts([build_solver(tmp_path, script)] * 2, variables={"HOST": "{host}"})
+    assert hosts.session.run("read", "jobs/solver/2/stack").stdout.endswith("\nmain\nhelper\npause\n")
     classes = hosts.read_classes()
-    assert sorted([classes["0"][-1], classes["2-3"][-1]]) == ["wait_in_barrier", "wait_in_barrier #2"]
-    result = read_result(hosts, ":where=stack~^wait_in_barrier$:cut=^wait_in_barrier$")
-    assert result["members"]["ok"] == "0,2-3"
-    assert "pause" not in json.dumps(result["result"])
+    first_label, second_label = classes["0-1"][-1], classes["2-3"][-1]
+    assert first_label != second_label
+    assert all(re.fullmatch(f"helper{ID}", label) for label in (first_label, second_label))
+
+    def read_innermost_frames(options):
+        result = read_result(hosts, options)["result"]
+        return {entry["members"]: entry["content"].splitlines()[-1] for entry in result}
+
+    assert read_innermost_frames(":cut=^helper$") == {"0-1": first_label, "2-3": second_label}
+    assert read_innermost_frames(":cut=^helper$:function_ids=none") == {"0-3": "helper"}
+    assert read_innermost_frames(f":where=stack~{second_label}:cut=helper") == {"2-3": "helper"}
+    assert read_innermost_frames(f":where=stack~{second_label}:cut=helper:function_ids=all") == {
+        "2-3": second_label
+    }
+    # A pattern matches neither the digits of an ID nor the header that marks a stack with IDs.
+    assert read_innermost_frames(f":cut={first_label[-8:]}|tgfs") == {"0-1": "pause", "2-3": "pause"}
+    assert read_innermost_frames(":cut=.") == {"0-3": "_start"}
+    tree = hosts.session.run("read", "jobs/solver/@all:filter=tree:format=folded/stack").stdout
+    assert f";main;{second_label};pause 2\n" in tree
+    assert hosts.read_classes("--lines")["2-3"][-1] == f"{second_label} at 1.c:1"
+    assert hosts.read_classes("--by-name") == {"0-3": ["main", "helper"]}
 
 
-def build_with_library(directory, library, source, options="-O2"):
-    script = COMPILE_LIBRARY.replace("libsolver.so solver.c", f"{library} {source} {options}")
-    return build_solver(directory, f"mv solver.c {source}; " + script.replace("-lsolver", f"-l:{library}"))
+PROGRAM = """echo "int $DATA; void $NAME(void) { $DATA++; pause(); } int main(void) { $NAME(); }" > $DATA.c
+    gcc -w -Wl,--build-id $OPTIONS -o solver $DATA.c"""
+LIBRARY = """seq -f "void ${DATA}_%g(void) {}" 200 > model.c
+    echo "static void $NAME(void) { pause(); } void (*run_model)(void) = $NAME;" >> model.c
+    echo 'extern void (*run_model)(void); int main(void) { run_model(); }' > main.c
+    gcc -w -g$DEBUG -shared -fPIC -Wl,--build-id -o $FILE model.c"""
+LINK = "gcc -o solver main.c -L. -l:$FILE -Wl,-rpath,'$ORIGIN'"
+# The commands of two builds, the second one's variables, and the label of the function that it waits in.
+BUILD_PAIRS = {
+    "copies": (PROGRAM, "", "solve"),
+    "copies without build IDs": (f"{PROGRAM} -Wl,--build-id=none", "", "solve"),
+    "copies of a library": (f"{LIBRARY}; {LINK}", "FILE=libcopy.so", "solve"),
+    "programs": (PROGRAM, "DATA=ice_thickness OPTIONS=-Og", f"solve{ID}"),
+    "static programs": (f"{PROGRAM} -static", "DATA=ice_thickness OPTIONS=-Og", f"solve{ID}"),
+    "libraries with equal file and source names": (f"{LIBRARY}; {LINK}", "DATA=ice", f"solve{ID}"),
+    "renamed in a program": (PROGRAM, "NAME=other", "other"),
+    "renamed in a library": (f"{LIBRARY}; {LINK}", "NAME=other", "other"),
+    "renamed in a library with another name": (f"{LIBRARY}; {LINK}", "NAME=other FILE=libother.so", "other"),
+    "renamed by objcopy": (
+        f"DEBUG=2; {LIBRARY}; objcopy --redefine-sym solve=$NEW $FILE; {LINK}",
+        "NEW=other",
+        "other",
+    ),
+}
 
 
-@pytest.mark.parametrize(
-    ("library", "source", "is_same_function"),
-    [
-        ("libmodel.so.2", "ocean.c", True),
-        ("libmodel.so.1", "cloud.c", False),
-        ("libother.so", "ocean.c", False),
-    ],
-)
-def test_equal_names_in_two_libraries(hosts, tmp_path, library, source, is_same_function):
-    first = build_with_library(tmp_path / "0", "libmodel.so.1", "ocean.c")
-    hosts.start_hosts([first, build_with_library(tmp_path / "1", library, source, "-O1")])
-    stacks = sorted(frames for ranks, frames in hosts.read_classes().items() if ranks != "1")
-    suffixes = [""] if is_same_function else ["", " #2"]
-    assert stacks == [["main", f"run_solver{suffix}", f"wait_in_barrier{suffix}"] for suffix in suffixes]
+def build_variant(directory, script, variables=""):
+    defaults = "NAME=solve NEW=solve DATA=sea FILE=libmodel.so DEBUG=0 OPTIONS="
+    return build_solver(directory, f"{defaults}; {variables}\n{script}")
 
 
-@pytest.mark.parametrize("name", ["solver", "renamed"])
-@pytest.mark.parametrize(("source", "class_count"), [("solver.c", 2), ("other.c", 3)])
-def test_equal_names_in_two_programs(hosts, tmp_path, name, source, class_count):
-    build_solver(tmp_path / "1", f"cp solver.c other.c; gcc -O1 -no-pie -o {name} {source}")
-    hosts.start_hosts([build_solver(tmp_path / "0"), tmp_path / "1" / name])
-    classes = hosts.read_classes()
-    assert len(classes) == class_count
-    assert all(frames[0] == "main" for frames in classes.values())
+@pytest.mark.parametrize(("script", "variables", "label"), BUILD_PAIRS.values(), ids=BUILD_PAIRS)
+def test_two_builds(hosts, tmp_path, script, variables, label):
+    hosts.start_hosts(
+        [build_variant(tmp_path / "0", script), build_variant(tmp_path / "1", script, variables)]
+    )
+    hosts.session.run("read", "jobs/solver/0/stack")
+    classes = hosts.read_classes("--timeout", "60s")
+    assert hosts.last_process.returncode == 0
+    if label == "solve":
+        assert classes == {"0-3": ["main", "solve"]}
+        return
+    assert sorted(classes) == ["0-1", "2-3"]
+    assert all(
+        re.fullmatch(f"main;{pattern}", ";".join(classes[ranks]))
+        for ranks, pattern in (("0-1", f"solve({ID})?"), ("2-3", label))
+    )
+    assert len(hosts.read_classes("--by-name")) == (2 if label == "other" else 1)
+
+
+def test_each_of_many_programs_with_one_build_id_has_its_own_names(hosts, tmp_path):
+    for rank in range(8):
+        build_variant(tmp_path / str(rank), PROGRAM, f"NAME=solve_{rank}")
+    hosts.start_hosts([f"{tmp_path}/$rank/solver"] * 4)
+    assert hosts.read_classes("--timeout", "60s") == {
+        str(rank): ["main", f"solve_{rank}"] for rank in range(8)
+    }
 
 
 def test_unreadable_library_is_undecided_until_an_intact_copy_is_read(hosts, tmp_path):
@@ -96,7 +152,7 @@ def test_unreadable_library_is_undecided_until_an_intact_copy_is_read(hosts, tmp
 
     first_read = hosts.session.run("read", "jobs/solver/@0-1/stack")
     assert first_read.returncode == 3
-    assert re.search(r"run_solver\n +\[libsolver.so\+0x\w+]\n", first_read.stdout)
+    assert re.search(rf"run_solver\n +\[libsolver.so\+0x\w+]{ID}\n", first_read.stdout)
     assert hosts.session.run("read", "jobs/solver/@0-1:filter=grep:pattern=lock/stack").returncode == 3
     with pytest.raises(CommandError, match="where= could not be evaluated"):
         hosts.session.run("write", "jobs/solver/@1:where=stack!~lock/ctl", "stop")

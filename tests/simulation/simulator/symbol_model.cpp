@@ -23,8 +23,7 @@ class SymbolModel::File final : public QueryableFile {
     QueryAnswers result{.quality = executable_.quality, .is_provisional = executable_.is_provisional};
     if (result.quality == AnswerQuality::kNone) return result;
     for (const std::string& question : questions) {
-      const std::string frame = format_frame(question, result.quality);
-      result.answers.push_back({.claim = LabelClaim{{}, compute_digest(executable_.version + frame), frame}});
+      result.answers.push_back({format_frame(question, result.quality)});
     }
     executable_.answered_count += questions.size();
     return result;

@@ -408,7 +408,6 @@ AddressSpace::FilePointer AddressSpace::make_file(const Mapping& mapping, uint64
   file->thread_id = memory_->get_thread_id();
   file->mapping = mapping;
   file->path = get_file_path(mapping);
-  file->is_deleted = mapping.inode != 0 && file->path != mapping.path;
   file->base_address = header_address;
   file->load_bias = header_address - image.get_header_address();
   const bool has_build_id = !image.build_id.empty();
@@ -426,7 +425,7 @@ AddressSpace::FilePointer AddressSpace::make_file(const Mapping& mapping, uint64
   std::string description = image.serialize_headers();
   if (!has_build_id) file->attributes = read_attributes(*file);
   if (const auto& attributes = file->attributes) {
-    description += fmt::format("{} {} {}", attributes->inode, attributes->size, attributes->change_time_ns);
+    description += std::to_string(attributes->compute_version());
   } else if (!has_build_id) {
     // Nothing shows that another process has the same file.
     description += fmt::format("{} {} {}", read_file("/proc/sys/kernel/random/boot_id").value_or(""),

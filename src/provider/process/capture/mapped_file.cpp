@@ -1,7 +1,6 @@
 #include "provider/process/capture/mapped_file.h"
 
 #include <sys/mman.h>
-#include <sys/sysmacros.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -12,6 +11,7 @@ namespace tgfs::process {
 namespace {
 
 constexpr std::string_view kDeletedSuffix = " (deleted)";
+constexpr Duration kVersionTimeout = std::chrono::seconds(1);
 
 bool has_bytes(const FileDescriptor& file, uint64_t offset, std::string_view expected) {
   std::string bytes(expected.size(), '\0');
@@ -58,16 +58,6 @@ bool is_mapped_inode(const FileDescriptor& inode, const FileAttributes& attribut
 
 }  // namespace
 
-std::optional<FileAttributes> read_file_attributes(const FileDescriptor& file) {
-  struct statx status {};
-  if (statx(file.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &status) != 0 ||
-      !S_ISREG(status.stx_mode))
-    return std::nullopt;
-  const auto convert_time = [](statx_timestamp time) { return time.tv_sec * 1'000'000'000 + time.tv_nsec; };
-  return FileAttributes{status.stx_ino, status.stx_size, convert_time(status.stx_ctime),
-                        convert_time(status.stx_mtime), makedev(status.stx_dev_major, status.stx_dev_minor)};
-}
-
 std::string get_file_path(const Mapping& mapping) {
   if (mapping.path == "[vdso]") return "vdso";
   return mapping.path.substr(
@@ -102,6 +92,18 @@ InodePointer MappedFile::find_inode() const {
       return inode;
   }
   return nullptr;
+}
+
+void MappedFile::load_version() const {
+  static auto& lookups = *new BlockingCalls<const void*, bool>();  // Outlives blocked threads.
+  lookups.run_call(version.get(), kVersionTimeout, [file = *this] {
+    const InodePointer inode = file.find_inode();
+    if (const auto found = inode ? read_file_attributes(*inode) : std::nullopt)
+      *file.version = found->compute_version();
+    return true;
+  });
+  uint64_t expected = kUnreadVersion;
+  version->compare_exchange_strong(expected, kUnreachableVersion);
 }
 
 std::unique_ptr<unwind::Memory> MappedFile::open_memory() const {

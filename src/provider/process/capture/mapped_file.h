@@ -11,24 +11,14 @@ namespace tgfs::process {
 // An O_PATH descriptor, because opening a mapped device could have side effects.
 using InodePointer = std::shared_ptr<const FileDescriptor>;
 
-// A shared file system shows these on every host, and every write changes the times.
-struct FileAttributes {
-  uint64_t inode = 0;
-  uint64_t size = 0;
-  int64_t change_time_ns = 0;
-  int64_t modification_time_ns = 0;
-  uint64_t device = 0;  // Unlike the others, differs between hosts.
-
-  bool operator==(const FileAttributes&) const = default;
-};
-
-// Returns nothing unless `file` is regular. Does not ask its file server.
-std::optional<FileAttributes> read_file_attributes(const FileDescriptor& file);
+using unwind::FileAttributes;
+using unwind::read_file_attributes;
 
 // The thread's ID may be reused after its exit, so every access compares what it finds with the headers.
 struct MappedFile : unwind::LoadedFile {
   Result<FileDescriptor> open_file() const override;
   std::unique_ptr<unwind::Memory> open_memory() const override;
+  void load_version() const override;
   std::string get_root_path() const override { return fmt::format("/proc/{}/root", thread_id); }
   // Returns null if no path leads to the mapped inode. May block.
   InodePointer find_inode() const;

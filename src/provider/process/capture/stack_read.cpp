@@ -30,7 +30,9 @@ StackSetPointer get_cached_stacks(const SleepingStack& stack) {
 Result<Bytes> format_stacks(const StackRead& read, const StackSetPointer& stacks,
                             symbols::CodeAddresses missing_rules, QueryContext& queries) {
   const auto format_range = [](const StackRead& request, const StackSet& set, QueryContext& context) {
-    return set.format_text(request.style, request.selection == ThreadSelection::kAll, context)
+    const bool has_function_ids = context.needs_function_ids() && request.range == ByteRange();
+    return set
+        .format_text(request.style, request.selection == ThreadSelection::kAll, has_function_ids, context)
         .map([&](Bytes&& text) { return select_range(std::move(text), request.range); });
   };
   Result<Bytes> content = format_range(read, *stacks, queries);

@@ -4,6 +4,7 @@
 #include <mutex>
 
 #include "base/common/charged_text.h"
+#include "base/common/function_ids.h"
 
 namespace tgfs::process {
 namespace {
@@ -83,22 +84,30 @@ void CachedStackSet::evict_older_half() {
   get_process_budget()->release_cached_bytes(std::exchange(byte_count_, 0));
 }
 
-Result<Bytes> StackSet::format_text(symbols::FrameStyle style, bool has_thread_headers,
+Digest StackSet::compute_text_key(uint64_t format) const {
+  uint64_t versions = 0;
+  for (const unwind::Frame& frame : frames_)
+    versions = 31 * versions + (frame.file ? frame.file->version->load() : 0);
+  return compute_array_digest(std::array{digest_, Digest{format, versions}});
+}
+
+Result<Bytes> StackSet::format_text(symbols::FrameStyle style, bool has_thread_headers, bool has_function_ids,
                                     QueryContext& queries) const {
-  const Digest key = compute_array_digest(
-      std::array{digest_, Digest{static_cast<uint64_t>(style), has_thread_headers ? 1U : 0U}});
-  if (auto cached = queries.find_derived_content(key)) return std::move(*cached);
+  const uint64_t format =
+      static_cast<uint64_t>(style) * 4 + (has_thread_headers ? 2 : 0) + (has_function_ids ? 1 : 0);
+  if (auto cached = queries.find_derived_content(compute_text_key(format))) return std::move(*cached);
 
   std::string lines;  // Of all distinct frames.
   std::vector<size_t> offsets{0};
   MemoryReservation line_memory(get_process_budget());
   for (const unwind::Frame& frame : frames_) {
-    symbols::append_frame(lines, frame, style, has_thread_headers ? "  " : "", queries);
+    symbols::append_frame(lines, frame, style, has_thread_headers ? "  " : "", queries, has_function_ids);
     offsets.push_back(lines.size());
     if (const Status status = line_memory.reserve(2 * lines.capacity()); !status)
       return forward_error(status);
   }
   const auto visit_parts = [&](const auto& visit) {
+    if (has_function_ids && frame_count_ > 0) visit(kFunctionIdHeader);
     for (const auto& [index, frame_ids] : stacks_) {
       // An index instead of the thread's ID lets equal processes merge.
       if (has_thread_headers) visit(fmt::format("thread {}\n", index));
@@ -113,11 +122,11 @@ Result<Bytes> StackSet::format_text(symbols::FrameStyle style, bool has_thread_h
     text.reserve(size);
     visit_parts([&](std::string_view part) { text += part; });
     const Bytes content = make_bytes(std::move(text));
-    queries.store_derived_content(key, content);
+    queries.store_derived_content(compute_text_key(format), content);
     return content;
   }
-  // Unlike `key`, this is equal for stacks that differ only in addresses within their functions.
-  std::vector<Digest> parts{compute_digest(lines), compute_array_digest(offsets)};
+  // Unlike the key, this is equal for stacks that differ only in addresses within their functions.
+  std::vector<Digest> parts{compute_digest(lines), compute_array_digest(offsets), {format}};
   for (const auto& [index, frame_ids] : stacks_)
     parts.insert(parts.end(), {compute_array_digest(frame_ids), {index}});
   // One text is built at a time, so that equal ranks never hold two copies.

@@ -19,7 +19,8 @@ class StackSet {
   // Whether `format_text` is cheap enough for the event loop.
   bool is_small() const { return frame_count_ <= kMaxSmallFrameCount; }
   // Names each distinct frame once. Equal sets share their text.
-  Result<Bytes> format_text(symbols::FrameStyle style, bool has_thread_headers, QueryContext& queries) const;
+  Result<Bytes> format_text(symbols::FrameStyle style, bool has_thread_headers, bool has_function_ids,
+                            QueryContext& queries) const;
   // Ends the reservation, and returns its size.
   uint64_t release_memory();
 
@@ -27,7 +28,10 @@ class StackSet {
   static constexpr size_t kMaxSmallFrameCount = 1024;
 
   using FrameId = uint32_t;                  // An index of `frames_`.
-  using FrameKey = std::array<uint64_t, 4>;  // Determines the frame's text, in any process.
+  using FrameKey = std::array<uint64_t, 4>;  // With its file's version, determines the frame's text.
+
+  // Covers all that determines the text, including the versions of the files as far as they are known.
+  Digest compute_text_key(uint64_t format) const;
 
   std::vector<unwind::Frame> frames_;
   absl::flat_hash_map<FrameKey, FrameId> frame_ids_;

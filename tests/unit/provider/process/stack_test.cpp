@@ -108,7 +108,7 @@ TEST_F(StackTest, KeepsBothEndsBeyondFrameLimit) {
 TEST_F(StackTest, NamesStrippedFramesByFile) {
   const Target target = start_copy("strip program && exec ./program sleep");
   EXPECT_THAT(read_settled_file(target, "stack", "pause\n"),
-              ContainsRegex("^\\[program\\+0x[0-9a-f]+\\]\n__libc_start_main\n"));
+              ContainsRegex("^\\[program\\+0x[0-9a-f]+\\] #[0-9a-f]{8}\n__libc_start_main\n"));
 }
 
 TEST_F(StackTest, ReadsSeparateDebugFile) {
