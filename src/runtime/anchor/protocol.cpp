@@ -4,13 +4,13 @@
 #include <sys/un.h>
 
 #include <cstring>
+#include <set>
 
 namespace tgfs::process {
 namespace {
 
 constexpr std::array kStreams = {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO};
 constexpr size_t kMaxRequestBytes = 4 << 20;
-constexpr size_t kAddressCount = 15;
 constexpr timeval kReceiveTimeout{.tv_sec = 10};
 
 union ControlBuffer {
@@ -18,15 +18,13 @@ union ControlBuffer {
   std::array<char, CMSG_SPACE(sizeof(kStreams))> bytes;
 };
 
-std::string get_address_name(size_t index) {
-  return fmt::format("tgfs-anchor-{}{}", geteuid(), index == 0 ? "" : fmt::format("-{}", index));
-}
+std::string get_address_prefix() { return fmt::format("tgfs-anchor-{}", geteuid()); }
 
 // `attach` does not block, because `connect` would wait for another user's listener with a full backlog.
-Result<FileDescriptor> open_socket(int (*attach)(int, const sockaddr*, socklen_t), size_t index) {
+Result<FileDescriptor> open_socket(int (*attach)(int, const sockaddr*, socklen_t), const std::string& name) {
   // An abstract address needs no file, and the kernel releases it with the process.
   sockaddr_un address{.sun_family = AF_UNIX};
-  get_address_name(index).copy(&address.sun_path[1], sizeof address.sun_path - 1);
+  name.copy(&address.sun_path[1], sizeof address.sun_path - 1);
   FileDescriptor descriptor(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!descriptor ||
       attach(descriptor.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0)
@@ -47,20 +45,35 @@ Result<AnchorPeer> identify_peer(FileDescriptor connection) {
   return AnchorPeer{std::move(connection), peer.pid};
 }
 
-}  // namespace
-
-Result<FileDescriptor> bind_anchor_socket(size_t index) {
-  Result<FileDescriptor> listener = open_socket(bind, index % kAddressCount);
-  if (listener && listen(listener->get(), SOMAXCONN) != 0) return make_system_error("listen");
-  return listener;
-}
-
-Result<AnchorPeer> connect_to_anchor() {
-  for (size_t index = 0; index < kAddressCount; ++index) {
-    if (auto anchor = open_socket(connect, index).and_then(identify_peer)) return anchor;
+Result<AnchorPeer> connect_to_other_anchor(const std::string& own_name) {
+  // The table shows each NUL of an address as `@`.
+  const std::string table = read_file("/proc/net/unix").value_or("");
+  const std::string prefix = '@' + get_address_prefix();
+  std::set<std::string> names;
+  for (size_t start = 0; (start = table.find(prefix, start)) != std::string::npos;) {
+    ++start;
+    names.insert(table.substr(start, table.find_first_of("@\n", start) - start));
+  }
+  names.erase(own_name);
+  for (const std::string& name : names) {
+    if (auto anchor = open_socket(connect, name).and_then(identify_peer)) return anchor;
   }
   return make_error(ECONNREFUSED, "this user has no tracing anchor");
 }
+
+}  // namespace
+
+Result<FileDescriptor> bind_anchor_socket() {
+  uint64_t random_number = 0;
+  if (getentropy(&random_number, sizeof random_number) != 0) return make_system_error("getentropy");
+  const std::string name = fmt::format("{}-{:016x}", get_address_prefix(), random_number);
+  Result<FileDescriptor> listener = open_socket(bind, name);
+  if (listener && listen(listener->get(), SOMAXCONN) != 0) return make_system_error("listen");
+  if (connect_to_other_anchor(name)) return make_error(EAGAIN, "another tracing anchor is starting");
+  return listener;
+}
+
+Result<AnchorPeer> connect_to_anchor() { return connect_to_other_anchor(""); }
 
 Result<AnchorPeer> accept_anchor_client(int listener) {
   return identify_peer(FileDescriptor(accept4(listener, nullptr, nullptr, SOCK_CLOEXEC)));

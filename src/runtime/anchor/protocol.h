@@ -28,11 +28,11 @@ struct AnchorPeer {
   pid_t pid = 0;
 };
 
-// Listens on the user's address with the number `index`, because another user can occupy any one address.
-// Returns EADDRINUSE if it is in use. The anchor must call listen again, since a peer gets the PID of the
-// last caller.
-Result<FileDescriptor> bind_anchor_socket(size_t index);
-// Both fail for a peer of another user or outside this PID namespace. The first tries each of the addresses.
+// Listens on a random address, because another user could occupy a known one. Returns EAGAIN if another
+// process of this user listens too, so at most one of concurrent calls succeeds. The anchor must call listen
+// again, since a peer gets the PID of the last caller.
+Result<FileDescriptor> bind_anchor_socket();
+// Both fail for a peer of another user or outside this PID namespace.
 Result<AnchorPeer> connect_to_anchor();
 Result<AnchorPeer> accept_anchor_client(int listener);
 

@@ -16,8 +16,6 @@ namespace tgfs {
 namespace {
 
 constexpr Duration kAnchorTimeout = std::chrono::seconds(30);
-// An address that is in use for this long, and has no anchor, is another user's.
-constexpr Duration kAddressTimeout = std::chrono::seconds(2);
 
 // The anchor is no child of the rank, which may wait for all its children, and has none of its variables.
 void start_anchor(const FileDescriptor& socket) {
@@ -32,9 +30,9 @@ void start_anchor(const FileDescriptor& socket) {
 }
 
 // Returns EAGAIN if the anchor is starting or exiting.
-Status try_grant(TimePoint start_time) {
+Status try_grant() {
   const auto anchor = process::connect_to_anchor();
-  if (!anchor) process::bind_anchor_socket((Clock::now() - start_time) / kAddressTimeout).map(start_anchor);
+  if (!anchor) process::bind_anchor_socket().map(start_anchor);
   // After its reply, the anchor stays until this process has exited.
   const std::optional<pid_t> pid = anchor && process::send_anchor_request(*anchor, {})
                                        ? process::receive_anchor_reply(*anchor)
@@ -50,9 +48,8 @@ Result<ExitStatus> run_with_tracing_allowed(std::vector<std::string> arguments) 
   if (arguments.empty()) return make_error(EINVAL, "allow-tracing needs a program and its arguments");
   Status status;
   if (process::read_ptrace_scope() == process::kRelationalPtraceScope)
-    process::wait_until(kAnchorTimeout, [&, start_time = Clock::now()] {
-      return (status = try_grant(start_time)) || status.error().code != EAGAIN;
-    });
+    process::wait_until(kAnchorTimeout,
+                        [&] { return (status = try_grant()) || status.error().code != EAGAIN; });
   // The job matters more than its stacks.
   if (!status) print_diagnostic(fmt::format("running without tracing: {}", status.error().message));
   return tl::unexpected(replace_program(arguments));

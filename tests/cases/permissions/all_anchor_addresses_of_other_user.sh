@@ -1,9 +1,8 @@
 #!/bin/bash
-# Another user listens on all 15 addresses of the tracing anchor. The rank still starts within 3 s, with an anchor. With
+# Another user listens on 15 addresses like those of the tracing anchor. The rank still starts within 3 s, with an anchor. With
 # trigger=0 the addresses are free.
 # user: root
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 use_unprivileged_user
