@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "provider/python/runtime.h"
+
 namespace tgfs::python {
 namespace {
 
@@ -22,35 +24,37 @@ bool is_built_in(ObjectReader& reader, uint64_t type) {
   return (reader.read_word(type + reader.get_layout().type_flags) & kHeapTypeFlag) == 0;
 }
 
-// From 3.12 on, a built-in class has its dictionary in the interpreter's state. For a class of the module
-// `builtins`, that holds only special names and those of `tp_methods`, `tp_members` and `tp_getset`.
-bool may_have_built_in_name(ObjectReader& reader, uint64_t type, std::string_view name) {
-  constexpr uint64_t kMaxEntryCount = 256;
-  // The distance of each table's pointer before `tp_base`, and the size of an entry, which starts with its
-  // name.
-  constexpr std::array<std::pair<uint64_t, uint64_t>, 3> kTables{{{24, 32}, {16, 40}, {8, 40}}};
-  const std::string type_name = reader.read_c_string(reader.read_word(type + reader.get_layout().type_name));
-  if (name.starts_with("__") ||
-      (type_name.find('.') != std::string::npos && type_name != "collections.OrderedDict"))
-    return true;
-  for (const auto& [distance, entry_bytes] : kTables) {
-    const uint64_t table = read_type_field(reader, type - distance, 0);
-    for (uint64_t index = 0; table != 0; ++index) {
-      const uint64_t entry_name = reader.read_word(table + index * entry_bytes);
-      if (entry_name == 0) break;
-      if (index == kMaxEntryCount || reader.read_c_string(entry_name) == name) return true;
+// From 3.12 on, a built-in class has its dictionary in a table of the interpreter's state, whose offset no
+// version publishes. An entry has the class, one or two words of flags, and the dictionary. Every
+// interpreter's dictionary has the same names.
+uint64_t find_built_in_dictionary(ObjectReader& reader, uint64_t type) {
+  constexpr uint64_t kMaxStateBytes = 512 << 10;
+  const uint64_t distance = reader.get_minor_version() == 12 ? 16 : 24;
+  const uint64_t state = find_main_interpreter(reader.get_interpreter(), reader.get_memory());
+  std::array<uint64_t, 512> words{};
+  for (uint64_t start = state; start < state + kMaxStateBytes; start += sizeof words) {
+    const size_t count =
+        reader.get_memory().read_bytes(start, std::as_writable_bytes(std::span(words))) / sizeof type;
+    for (size_t index = 0; index < count; ++index) {
+      const uint64_t entry = start + index * sizeof type;
+      if (words[index] != type || (reader.read_word(entry + sizeof type) & ~0x1'0000'0001UL) != 0) continue;
+      const uint64_t dictionary = reader.read_word(entry + distance);
+      if (dictionary != 0 && reader.read_type(dictionary).is_builtin("dict")) return dictionary;
     }
+    if (count < words.size()) break;
   }
-  return reader.has_failed();
+  return 0;
 }
 
-// Searches the classes of the program, unless an earlier built-in one may have the name.
+// Searches the classes of the program, unless an earlier built-in one has the name.
 uint64_t find_class_attribute(ObjectReader& reader, uint64_t type, std::string_view name) {
-  for (const uint64_t base :
-       reader.read_items(read_type_field(reader, type, kClassOrderDistance), kMaxClassCount)) {
-    const uint64_t dictionary = read_type_field(reader, base, kDictDistance);
-    if (dictionary == 0 && may_have_built_in_name(reader, base, name)) break;
-    if (dictionary == 0) continue;
+  std::vector<uint64_t> bases =
+      reader.read_items(read_type_field(reader, type, kClassOrderDistance), kMaxClassCount);
+  while (!bases.empty() && is_built_in(reader, bases.back())) bases.pop_back();
+  for (const uint64_t base : bases) {
+    uint64_t dictionary = read_type_field(reader, base, kDictDistance);
+    if (dictionary == 0) dictionary = find_built_in_dictionary(reader, base);
+    if (dictionary == 0) break;
     const auto items = list_dict_items(reader, dictionary, kMaxMemberCount);
     if (const uint64_t value = find_value(read_names(reader, items), name))
       return is_built_in(reader, base) ? 0 : value;

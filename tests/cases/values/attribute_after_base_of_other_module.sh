@@ -1,7 +1,6 @@
 #!/bin/bash
 # `globals/CLASS.NAME` finds an attribute of a mixin that follows `datetime.date`. With trigger=0 the mixin comes first.
 # conda: python=3.14
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 cat > train.py << END
