@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <map>
 
 #include "provider/symbols/entries.h"
 #include "provider/symbols/variable_entries.h"
@@ -11,16 +12,42 @@
 namespace tgfs::symbols {
 namespace {
 
-// Whether a variable below `scope` is the first of a discarded section, and therefore has the address 0.
-bool has_discarded_section(Dwarf_Die scope, int depth = 0) {
-  return depth < kMaxEntryDepth && std::ranges::any_of(list_children(scope), [depth](Dwarf_Die child) {
-           if (dwarf_tag(&child) != DW_TAG_variable) return has_discarded_section(child, depth + 1);
-           Dwarf_Attribute attribute;
-           Dwarf_Op* first = nullptr;
-           size_t count = 0;
-           return dwarf_getlocation(dwarf_attr(&child, DW_AT_location, &attribute), &first, &count) == 0 &&
-                  count > 0 && read_location(child, nullptr, 0).kind == VariableLocation::Kind::kOptimizedOut;
-         });
+// Adds the address and size of each variable below `scope` that has static storage. The first of a discarded
+// section has the address 0.
+void add_extents(Dwarf_Die scope, std::multimap<uint64_t, uint64_t>& extents, int depth = 0) {
+  for (Dwarf_Die child : depth < kMaxEntryDepth ? list_children(scope) : std::vector<Dwarf_Die>()) {
+    add_extents(child, extents, depth + 1);
+    Dwarf_Attribute attribute;
+    Dwarf_Op* first = nullptr;
+    size_t count = 0;
+    if (dwarf_tag(&child) != DW_TAG_variable ||
+        dwarf_getlocation(dwarf_attr(&child, DW_AT_location, &attribute), &first, &count) != 0 || count == 0)
+      continue;
+    Dwarf_Word size = 0;
+    if (auto type = find_reference(child, DW_AT_type)) dwarf_aggregate_size(&*type, &size);
+    const VariableLocation location = read_location(child, nullptr, 0);
+    const unwind::Expression& operations = location.expression.operations;
+    if (location.kind == VariableLocation::Kind::kOptimizedOut) {
+      extents.emplace(0, size);
+    } else if (!operations.empty() && operations.front().atom == DW_OP_addr) {
+      extents.emplace(operations.front().number, size);
+    }
+  }
+}
+
+// Returns the end of the variables that follow each other from the address 0, or nothing if `unit` has no
+// discarded section.
+std::optional<uint64_t> find_discarded_end(Dwarf_Die unit) {
+  constexpr uint64_t kMaxAlignment = 4096;
+  std::multimap<uint64_t, uint64_t> extents;
+  add_extents(unit, extents);
+  if (!extents.contains(0)) return std::nullopt;
+  uint64_t end = 0;
+  for (const auto& [address, size] : extents) {
+    const uint64_t alignment = std::min(address & -address, kMaxAlignment);
+    if (address <= end || address - end < alignment) end = std::max(end, address + size);
+  }
+  return end;
 }
 
 bool is_symbol_of(std::string_view symbol, Dwarf_Die storage) {
@@ -71,11 +98,11 @@ bool is_discarded_variable(const DwarfFile& file, Dwarf_Die entry, Dwarf_Die sto
   }
   Dwarf_Die unit;
   if (!has_other_symbol && has_local_symbols) return true;
+  const auto discarded_end =
+      dwarf_diecu(&entry, &unit, nullptr, nullptr) != nullptr ? find_discarded_end(unit) : std::nullopt;
   // After `-x`, only an external variable has a symbol. gold puts all variables after the code.
-  if (!has_other_symbol && dwarf_hasattr_integrate(&storage, DW_AT_external) == 0 &&
-      operations.front().number >= code_end)
-    return false;
-  return dwarf_diecu(&entry, &unit, nullptr, nullptr) != nullptr && has_discarded_section(unit);
+  return discarded_end && (has_other_symbol || dwarf_hasattr_integrate(&storage, DW_AT_external) != 0 ||
+                           operations.front().number < std::max(code_end, *discarded_end));
 }
 
 }  // namespace tgfs::symbols

@@ -1,7 +1,6 @@
 #!/bin/bash
 # As gold_without_local_symbols, but 64 KiB precede the static variable in its discarded section, so its offset is a valid address
 # of other data. With trigger=0 the symbols stay.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 link_options=()
