@@ -111,7 +111,11 @@ std::string Explainer::describe_group(const RankGroup& group) const {
   if (group.has_exited()) return start_clause("has exited", "have exited");
   const Finding& finding = group.finding;
   const Thread& thread = finding.get_last_thread();
-  const std::string location = describe_location(thread);
+  std::string location = describe_location(thread);
+  // The frames of a library's thread or of a child do not tell which line of the program waits for it.
+  if (const Thread& main_thread = *finding.chain.front();
+      (thread.is_library_thread || thread.child_index) && !main_thread.is_library_thread)
+    location += " on behalf of " + get_location(main_thread);
   switch (finding.state) {
     case State::kDeadlocked:
       return fmt::format("{} deadlocked ({})", start_clause("is", "are"), describe_deadlock(finding));

@@ -37,7 +37,7 @@ if ((trigger)); then unshare --pid --fork --mount-proc bash launch & else bash l
 wait_until test -e ready
 start_session
 run_tgfs diagnose job
-expect_output '^(hung|undetermined)'
+expect_output '^(hung|stalled)'
 diagnosis=$output
 run_tgfs read jobs/job/1/wait
 expect_output 'waits_for: mutex'

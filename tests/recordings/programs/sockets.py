@@ -65,8 +65,9 @@ def run_recursive_query():
     sqlite3.connect(":memory:").execute(query).fetchall()
 
 
-# job: verdict=progressing
+# job: verdict=progressing|undetermined
 def run_computing_command():
+    """Either process can be the rank (docs/jobs.md), so it may be absent."""
     subprocess.run(["sha256sum", "/dev/zero"], check=True)
 
 

@@ -60,7 +60,7 @@ void sleep_on_root(void) {
   MPI_Barrier(WORLD);
 }
 
-// job: verdict=stalled suspect=1
+// job: verdict=stalled suspect=1 reason="on behalf of read_slow_command"
 void read_slow_command(void) {
   if (rank == 1) fgetc(popen("sleep 100; echo", "r"));
   MPI_Barrier(WORLD);
