@@ -32,6 +32,10 @@ and can close the graph.
 
 - The first version kept one evidence file open for a whole stall. Evidence is cumulative, so one early event then kept a real deadlock `stalled` for ever.
   Each `--after` of a stall now has a new file. This also replaced the second, overlapping observer of 45240b1.
+- An undetermined window first stayed open for `--after` plus 30 s. A rank that blocked right after the first sample kept it undetermined, and a hang
+  with `--after 10s` was reported after 49 s. Such a window is now replaced, with a length that doubles, because a slow loop needs a long one.
+- At first a stall was reported only if all steps were stalled. `vmstat` in its own step reads enough of `/proc` to be `progressing`, and hid the main step's stall.
+  An I/O-bound solver looks the same, so the largest step's stall is now always reported, and only the exit needs all steps.
 - The node timeout first counted while Slurm had suspended the job, so the first round after the resumption would have ended the watch. It counts only while the job runs.
 - A stall and a later hang put two reports into `--output /dev/stdout`, which `--load` refused. It now shows the last.
 

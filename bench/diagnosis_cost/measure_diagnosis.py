@@ -13,7 +13,7 @@ from tgfs_testing.mpi import run_mpi_job
 from tgfs_testing.session import Session
 
 SOURCE = SOURCE_DIRECTORY / "tests/e2e/diagnosis/programs/mpi_scenarios.c"
-VERDICTS = {"extra_collective": "hung", "underflowing_step": "hung", "only_reductions": "progressing"}
+VERDICTS = {"extra_collective": "hung", "underflowing_step": "stalled", "only_reductions": "progressing"}
 
 
 def measure_scenario(session: Session, implementation: str, scenario: str, rank_count: int) -> None:

@@ -162,7 +162,7 @@ class FrontEnd(Session):
         elapsed_s = time.perf_counter() - start
         report = json.loads(process.stdout)
         diagnosis = report["diagnosis"]
-        check_equal(f"the verdict ({diagnosis['summary']})", diagnosis["verdict"], "hung")
+        check_equal(f"the verdict ({diagnosis['summary']})", diagnosis["verdict"], "stalled")
         suspects = [suspect["members"] for suspect in diagnosis["suspects"]]
         check_equal("the list of suspects", suspects, [str(self.layout.culprit)])
         reason = diagnosis["suspects"][0]["reason"]

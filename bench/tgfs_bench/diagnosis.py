@@ -22,7 +22,7 @@ def time_stacks(cluster: SimulatedCluster, sample_count: int) -> float:
     report = json.loads(output)
     check_equal("the status", report["status"], "complete")
     if sample_count > 1:
-        check_equal("the verdict", report["diagnosis"]["verdict"], "hung")
+        check_equal("the verdict", report["diagnosis"]["verdict"], "stalled")
         check_equal("the sample count", report["diagnosis"]["sample_count"], sample_count)
     return elapsed_s - (sample_count - 1) * INTERVAL_MS / 1000
 

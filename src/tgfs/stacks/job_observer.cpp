@@ -13,8 +13,7 @@
 
 namespace tgfs::stacks {
 
-constexpr size_t kMinProofSampleCount = 50;
-constexpr Duration kProofInterval = std::chrono::milliseconds(300);
+constexpr size_t kMinExtensionSampleCount = 10;
 
 namespace {
 
@@ -195,14 +194,14 @@ Result<JobDiagnosis> finish_diagnosis(JobObserver& observer, const Options& opti
   const TimePoint deadline = Clock::now() + options.max_extension;
   for (size_t count = 0;; ++count) {
     JobDiagnosis diagnosis = observer.diagnose(rank_names);
-    const bool can_be_decided = diagnosis.decision_delay
-                                    ? *diagnosis.decision_delay <= options.max_extension
-                                    : diagnosis.verdict == diagnosis::Verdict::kUndetermined &&
-                                          diagnosis.suspects.empty() &&
-                                          diagnosis.sample_count < options.sample_count;
-    const bool has_time = Clock::now() + options.interval <= deadline;
-    if (!can_be_decided || (!has_time && count >= kMinProofSampleCount)) return diagnosis;
-    std::this_thread::sleep_for(has_time ? options.interval : kProofInterval);
+    const bool is_undetermined = diagnosis.verdict == diagnosis::Verdict::kUndetermined;
+    const bool can_be_decided = diagnosis.decision_delay ? *diagnosis.decision_delay <= options.max_extension
+                                                         : is_undetermined && diagnosis.suspects.empty() &&
+                                                               diagnosis.sample_count < options.sample_count;
+    const bool has_time =
+        Clock::now() + options.interval <= deadline || (is_undetermined && count < kMinExtensionSampleCount);
+    if (!can_be_decided || !has_time) return diagnosis;
+    std::this_thread::sleep_for(options.interval);
     if (const Status status = observer.take_sample(); !status) return forward_error(status);
   }
 }

@@ -63,8 +63,8 @@ Result<client::File> open_rank_list(client::Session& session, const Options& opt
 // Returns the members that have failed with ESRCH.
 RangeSet list_exited_members(const tools::GroupReport& report, RankNames& rank_names);
 
-// Takes further samples for up to `options.max_extension`, as long as they can decide the verdict. A proof
-// gets a minimum number of samples, however long they take.
+// Takes further samples for up to `options.max_extension`, as long as they can decide the verdict. An
+// undetermined verdict gets a minimum number of samples, however long they take.
 Result<JobDiagnosis> finish_diagnosis(JobObserver& observer, const Options& options, RankNames& rank_names);
 
 }  // namespace tgfs::stacks

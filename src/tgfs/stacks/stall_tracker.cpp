@@ -14,11 +14,9 @@ Duration StallTracker::get_interval() const {
 }
 
 void StallTracker::set_jobs(TimePoint now, const std::set<std::string>& names) {
-  if (std::erase_if(jobs_, [&](const auto& entry) { return !names.contains(entry.first); }) > 0) {
+  if (std::erase_if(jobs_, [&](const auto& entry) { return !names.contains(entry.first); }) > 0)
     job_end_time_ = now;
-    has_activity_ = true;
-  }
-  for (const std::string& name : names) has_activity_ |= jobs_.try_emplace(name).second;
+  for (const std::string& name : names) jobs_.try_emplace(name);
 }
 
 bool StallTracker::needs_sample(TimePoint now, const std::string& job) const {
@@ -42,15 +40,20 @@ bool StallTracker::add_sample(TimePoint now, const std::string& name, const Wind
   const bool is_unproven = sample.verdict == Verdict::kStalled;
   if (is_unproven && job.is_stalled) window.unproven_duration = sample.duration;
 
+  // A change can keep its window undetermined, and a slow loop needs a long one. So their lengths double.
+  const Duration undetermined_duration = sample.duration - window.decided_duration;
+  const Duration earlier_duration =
+      job.is_stalled ? Duration::max() : now - job.undetermined_time.value_or(now) - undetermined_duration;
   const bool may_be_decided =
-      sample.is_decidable && sample.duration - window.decided_duration < timeout_ + kMaxInterval;
+      sample.is_decidable &&
+      undetermined_duration < std::clamp(earlier_duration, get_interval(), 2 * timeout_) + get_interval() / 2;
   if (sample.verdict == Verdict::kProgressing || sample.is_outdated ||
       (sample.verdict == Verdict::kUndetermined && !may_be_decided)) {
     // Sampling slows a job, so it pauses after progress, which may have ended right after the previous
     // sample.
     const bool pauses = sample.verdict == Verdict::kProgressing || is_first_sample;
     job.next_window_time = pauses ? previous_sample_time + timeout_ / kIntervalsPerTimeout : now;
-    has_activity_ |= std::exchange(job.is_stalled, false);
+    job.is_stalled = false;
   } else if (sample.duration >= timeout_ && is_unproven) {
     // The evidence of a window is cumulative, so one early event can keep it from proving a hang.
     job.next_window_time = now;
@@ -76,23 +79,23 @@ bool StallTracker::is_hung(const Job& job) const {
 
 StallEvent StallTracker::take_event(TimePoint now) {
   using enum StallEvent::Kind;
-  if (std::exchange(has_activity_, false) && std::exchange(is_stall_reported_, false)) return {kStallEnd};
-  if (jobs_.empty()) return {};
-  const bool is_stall = (!job_end_time_ || now - *job_end_time_ >= timeout_) &&
-                        std::ranges::all_of(jobs_, [&](const auto& entry) {
-                          return entry.second.is_stalled && !entry.second.undetermined_time;
-                        });
-  auto& [name, job] = *std::ranges::max_element(jobs_, {}, [&](const auto& entry) {
-    const auto& window = entry.second.window;
-    const bool is_candidate = is_hung(entry.second) && (is_stall || !window->is_hang_reported);
-    return std::pair(is_candidate, entry.second.rank_count);
-  });
-  if (is_hung(job)) {
-    const bool needs_report = !std::exchange(job.window->is_hang_reported, true);
-    if (is_stall || needs_report) return {is_stall ? kHang : kPartialHang, name, needs_report};
+  bool is_total = !job_end_time_ || now - *job_end_time_ >= timeout_;
+  for (auto& [name, job] : jobs_) {
+    if (!job.is_stalled && std::exchange(job.reported_kind, kNone) != kNone) return {kStallEnd, name};
+    is_total &= job.is_stalled && !job.undetermined_time;
   }
-  if (is_stall && !std::exchange(is_stall_reported_, true)) return {kStall, name, true};
-  return {};
+  const auto entry = std::ranges::max_element(jobs_, {}, [&](const auto& candidate) {
+    const Job& job = candidate.second;
+    return std::pair(is_hung(job) && (is_total || job.reported_kind != kHang), job.rank_count);
+  });
+  if (entry == jobs_.end() || !entry->second.is_stalled || entry->second.undetermined_time) return {};
+  auto& [name, job] = *entry;
+  const StallEvent::Kind kind = is_hung(job) ? kHang : kStall;
+  // The report of another job may have replaced the saved one.
+  const bool needs_report =
+      std::exchange(job.reported_kind, kind) != kind || (is_total && last_reported_job_ != name);
+  if (needs_report) last_reported_job_ = name;
+  return {kind, name, is_total, needs_report};
 }
 
 TimePoint StallTracker::get_next_round_time(TimePoint now) const {

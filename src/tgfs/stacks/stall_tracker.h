@@ -20,15 +20,15 @@ struct WindowSample {
 struct StallEvent {
   enum class Kind : uint8_t {
     kNone,
-    kStall,        // Every job has been stalled or hung for the timeout. `job` has the most ranks.
-    kHang,         // The same, and `job` is hung.
-    kPartialHang,  // `job` has been hung for the timeout, and another job may be working.
-    kStallEnd
+    kStall,    // `job` has the most ranks, and has been stalled for the timeout.
+    kHang,     // `job` has been hung for the timeout.
+    kStallEnd  // Of a reported stall or hang.
   };
 
   Kind kind = Kind::kNone;
   std::string job;
-  bool needs_report = false;  // No earlier event has reported this stall or hang.
+  bool is_total = false;      // Every job has been stalled or hung for the timeout.
+  bool needs_report = false;  // Else the event repeats an earlier one.
 };
 
 // The jobs are the steps of a Slurm job, or the groups of an MPI_Comm_spawn.
@@ -52,13 +52,13 @@ class StallTracker {
     TimePoint sample_time;
     Duration decided_duration{};   // At the last sample that was not kUndetermined.
     Duration unproven_duration{};  // At the last sample that continued a stall without a proof.
-    bool is_hang_reported = false;
   };
 
   struct Job {
     std::optional<Window> window;
     TimePoint next_window_time;
     uint64_t rank_count = 0;
+    StallEvent::Kind reported_kind = StallEvent::Kind::kNone;
     std::optional<TimePoint> undetermined_time;
     bool is_stalled = false;  // A window has shown a stall or hang of the timeout, and no later one its end.
   };
@@ -69,8 +69,7 @@ class StallTracker {
   Duration timeout_;
   std::map<std::string, Job> jobs_;
   std::optional<TimePoint> job_end_time_;  // The end of a job is progress.
-  bool is_stall_reported_ = false;
-  bool has_activity_ = false;  // A job has started, ended or left its stall since the last event.
+  std::string last_reported_job_;
 };
 
 }  // namespace tgfs::stacks

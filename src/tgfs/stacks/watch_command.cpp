@@ -105,13 +105,15 @@ class Watcher {
   std::optional<ExitStatus> handle_event(const StallEvent& event) {
     using enum StallEvent::Kind;
     if (event.needs_report) report_job(monitors_.at(event.job));
-    if (event.kind == kHang) return ExitStatus::kHung;
-    if (event.kind == kStall && options_.exit_verdict == "stalled") return ExitStatus::kStalled;
-    if (event.kind == kStall)
-      print_diagnostic(event.job + " is stalled, but may continue; the watch goes on");
-    if (event.kind == kPartialHang)
-      print_diagnostic(event.job + " is hung, but another watched job may be working; the watch goes on");
-    if (event.kind == kStallEnd) print_diagnostic("the reported stall is no longer observed");
+    if (event.is_total && event.kind == kHang) return ExitStatus::kHung;
+    if (event.is_total && options_.exit_verdict == "stalled") return ExitStatus::kStalled;
+    if (event.needs_report) {
+      print_diagnostic(fmt::format("{} is {}, but {}; the watch goes on", event.job,
+                                   event.kind == kHang ? "hung" : "stalled",
+                                   event.is_total ? "may continue" : "another watched job may be working"));
+    }
+    if (event.kind == kStallEnd)
+      print_diagnostic(fmt::format("the stall of {} is no longer observed", event.job));
     return std::nullopt;
   }
 

@@ -97,6 +97,7 @@ Status WatchTarget::resolve_target(const std::set<std::string>& names) {
   auto job = argument_.empty() ? select_largest_job(*session_) : select_job(*session_, argument_);
   if (!job) return job.error().code == ENOENT ? Status() : forward_error(job);
   job_ = std::move(*job);
+  find_launcher(job_);
   if (slurm_job_.empty()) slurm_job_ = read_slurm_job(*session_, job_);
   return {};
 }

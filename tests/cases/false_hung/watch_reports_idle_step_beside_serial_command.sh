@@ -4,7 +4,6 @@
 # The job progresses, so it is not cancelled. trigger=0 omits the server.
 # user: root
 # packages: procps slurm-client slurmctld slurmd
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 start_slurm

@@ -2,7 +2,7 @@
 # A batch script with the manual's `tgfs watch` line runs an idle server as a step of two tasks, and
 # a step that computes after each line of its input, which arrives every 8 s,
 # within --after.
-# The job progresses, so it is neither stalled nor cancelled. trigger=0 omits the server.
+# The job progresses, so it is not cancelled. trigger=0 omits the server.
 # user: root
 # packages: procps slurm-client slurmctld slurmd
 . "$CASE_COMMON"
@@ -27,5 +27,4 @@ job_id=$(submit_job --nodelist n1 --ntasks 2 --output job.log job.sh)
 get_job_state() { squeue --noheader --states all --jobs "$job_id" --format %T; }
 poll_until 70 eval '[[ $(get_job_state) =~ COMPLETED|CANCELLED ]]'
 run_command cat job.log
-reject_output '^stalled'
 expect_equal 'state of the healthy job' COMPLETED "$(get_job_state)"

@@ -1,7 +1,7 @@
 #!/bin/bash
 # A batch script with the manual's `tgfs watch` line runs an idle server as a step of two tasks, and
 # a series of short steps, with pauses of half of --after.
-# The job progresses, so it is neither stalled nor cancelled. trigger=0 omits the server.
+# The job progresses, so it is not cancelled, even with `--exit-on stalled`. trigger=0 omits the server.
 # user: root
 # packages: procps slurm-client slurmctld slurmd
 . "$CASE_COMMON"
@@ -18,7 +18,7 @@ int main(void) {
 END
 cat > job.sh << END
 #!/bin/bash
-(tgfs watch --after 4s --network 127.0.0.0/8; [ \$? = 4 ] && scancel "\$SLURM_JOB_ID") &
+(tgfs watch --after 4s --exit-on stalled --network 127.0.0.0/8; [[ \$? = [45] ]] && scancel "\$SLURM_JOB_ID") &
 ((!$trigger)) || srun --overlap --ntasks 2 python3 -c 'import socket; socket.create_server(("127.0.0.1", 0)).accept()' &
 for _ in 1 2 3 4 5; do srun --overlap --ntasks 1 ./solver; sleep 2; done
 END
@@ -26,5 +26,4 @@ job_id=$(submit_job --nodelist n1 --ntasks 2 --output job.log job.sh)
 get_job_state() { squeue --noheader --states all --jobs "$job_id" --format %T; }
 poll_until 70 eval '[[ $(get_job_state) =~ COMPLETED|CANCELLED ]]'
 run_command cat job.log
-reject_output '^stalled'
 expect_equal 'state of the healthy job' COMPLETED "$(get_job_state)"

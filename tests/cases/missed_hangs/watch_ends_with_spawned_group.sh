@@ -1,6 +1,6 @@
 #!/bin/bash
 # A manager spawns two workers with MPI_Comm_spawn. They finish, and the manager then loops for ever. `tgfs watch` without a
-# job does not report the job's end while mpirun runs, and reports the hang. With trigger=0 it is given the manager's job.
+# job does not report the job's end while mpirun runs, and reports the stall. With trigger=0 it is given the manager's job.
 # packages: libopenmpi-dev openmpi-bin
 . "$CASE_COMMON"
 trigger=1
@@ -30,10 +30,10 @@ mpirun.openmpi -n 1 ./solver &
 wait_until test -e started
 arguments=()
 ((trigger)) || arguments=("$(tgfs ls jobs | sort | head -1)")
-tgfs watch --after 1s "${arguments[@]}" &
+tgfs watch --after 1s --exit-on stalled "${arguments[@]}" &
 watch_pid=$!
 get_switch_count() { grep "^voluntary" "/proc/$1/status" | cut -f2; }
 wait_until eval '(($(get_switch_count $watch_pid) > 40))'  # It has taken several samples.
 touch finish
 wait "$watch_pid" || exit_status=$?
-expect_status 4
+expect_status 5

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A worker of rank 1's DataLoader deadlocks, and rank 0 waits in a barrier. The loader renews its wait every 5 s, so any
-# real `--after` spans a renewal. `tgfs watch` reports the hang, as 0.3.0 does. With trigger=0 it has one wait
+# real `--after` spans a renewal. `tgfs watch` reports the stall. With trigger=0 it has one wait
 # of two hours.
 # conda: python=3.12 pytorch-cpu numpy
 . "$CASE_COMMON"
@@ -27,5 +27,6 @@ for rank in 0 1; do
 done
 wait_until has_files 1 ready
 start_session
-run_command timeout 25 tgfs watch --after 6s
-expect_status 4
+run_command timeout 25 tgfs watch --after 6s --exit-on stalled
+expect_status 5
+expect_output '^Suspect 1  \[1 rank: 1\]'

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -16,6 +17,8 @@ from tgfs_testing.processes import run_in_pid_namespace, run_target
 
 FORMATS = ["text", "json", "dot", "folded", "html"]
 EXIT_HUNG = 4
+EXIT_STALLED = 5
+DEADLOCK = "import threading; threading.Event().wait()"
 SPINNING_RANK = 8 * 32 * 5 // 13
 
 
@@ -33,11 +36,11 @@ def test_simulated_culprit_comes_first_in_each_format(simulation):
     options = ["--samples", 2, "--interval", "1ms"]
     diagnosis = simulation.run_json("diagnose", *options, "--format", "json")["diagnosis"]
     suspect = diagnosis["suspects"][0]
-    assert (diagnosis["verdict"], suspect["members"]) == ("hung", str(SPINNING_RANK))
+    assert (diagnosis["verdict"], suspect["members"]) == ("stalled", str(SPINNING_RANK))
     assert suspect["representative"]["host"] == f"sim{SPINNING_RANK // 32}"
     assert suspect["frames"][-1].startswith("amr::spin_on_lock at sim.cpp:")
     text = simulation.run("diagnose", *options).stdout
-    assert text.startswith("hung, after 2 samples in ")
+    assert text.startswith("stalled, after 2 samples in ")
     assert suspect["reason"] in text
     assert suspect["reason"] in simulation.run("diagnose", *options, "--format", "html").stdout
     assert "diagnosis" not in simulation.run_json("stacks", "--format", "json")
@@ -81,6 +84,7 @@ def test_report_of_a_release_opens_whole(session, release):
         ("[1]", "not a report"),
         ('{"job": "a"}', "'samples'"),
         ('{"version": 9}', "version 9"),
+        ('{"version": 2} {"version": 2', "not a report"),
     ],
 )
 def test_bad_report_is_refused_with_the_cause(session, tmp_path, content, message):
@@ -139,15 +143,15 @@ def test_function_ids_alone_do_not_prove_movement(simulation, tmp_path, later_fr
     assert (changes["moved"], changes["undecided"], changes["unmoved"]) == (*expected, "")
 
 
-def start_watch(session, report_path):
-    command = [session.program, "watch", "--after", "1s", "--output", report_path]
+def start_watch(session, report_path, *options):
+    command = [session.program, "watch", "--after", "1s", "--output", report_path, *options]
     return subprocess.Popen(
         command, env=session.environment, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
     )
 
 
 @run_in_pid_namespace
-def test_watch_reports_a_job_only_once_it_hangs(session, tmp_path):
+def test_watch_exits_on_a_stall_only_after_the_work(session, tmp_path):
     source = (
         "import os, select\nprint(flush=True)\ntotal = step = 0\n"
         "while not select.select([0], [], [], 0)[0]:\n"
@@ -155,15 +159,70 @@ def test_watch_reports_a_job_only_once_it_hangs(session, tmp_path):
         "os.read(os.pipe()[0], 1)"
     )
     report_path = tmp_path / "report.json"
-    with start_watch(session, report_path) as watch, run_python(source) as rank:
+    with start_watch(session, report_path, "--exit-on=stalled") as watch, run_python(source) as rank:
         wait_until(lambda: rank.cpu_times().user > 2.5, "work for more than twice the timeout")
         assert watch.poll() is None
         rank.stdin.write(b"\n")
-        assert watch.communicate()[0].startswith("hung")
-        assert watch.returncode == EXIT_HUNG
+        assert watch.communicate()[0].startswith("stalled")
+        assert watch.returncode == EXIT_STALLED
     assert (
         "<module> at <string>:6" in session.run("stacks", "--load", report_path).stdout.split("complete:")[0]
     )
+
+
+def wait_for_log_line(watch, text):
+    assert any(text in line for line in watch.stderr), f"tgfs watch has exited without logging {text!r}"
+
+
+@run_in_pid_namespace
+def test_watch_reports_each_stall_once_and_exits_for_the_hang(session, tmp_path):
+    source = (
+        "import os, select\nprint(flush=True)\nos.read(0, 1)\ntotal = step = 0\n"
+        "while not select.select([0], [], [], 0)[0]:\n"
+        "    for _ in range(9999): step += 1; total += step ** 0.5\n"
+        f"os.read(0, 1)\nos.read(0, 1)\n{DEADLOCK}"
+    )
+    session.start(mount=False)
+    with (
+        run_python(source) as rank,
+        (tmp_path / "reports").open("w") as output,
+        subprocess.Popen(
+            [session.program, "watch", "--after", "1s", "--output", f"/dev/fd/{output.fileno()}"],
+            env=session.environment,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            pass_fds=[output.fileno()],
+            text=True,
+        ) as watch,
+    ):
+        for text in ["the watch goes on", "no longer observed", "the watch goes on"]:
+            wait_for_log_line(watch, text)
+            rank.stdin.write(b"\n")
+        verdicts = re.findall(r"^(\w+), after \d+ samples", watch.communicate()[0], re.MULTILINE)
+    assert (verdicts, watch.returncode) == (["stalled", "stalled", "hung"], EXIT_HUNG)
+    assert session.run("stacks", "--load", tmp_path / "reports").stdout.startswith("hung")
+
+
+@run_in_pid_namespace
+def test_remarks_of_a_stall_are_saved_and_shown(session, tmp_path):
+    source = (
+        "import os, threading, time\n"
+        "def send_heartbeats():\n"
+        "    while True: time.sleep(0.05)\n"
+        "threading.Thread(target=send_heartbeats).start(); print(flush=True); os.read(0, 1)"
+    )
+    path = tmp_path / "report.json"
+    with run_python(source):
+        path.write_text(session.run("diagnose", "--format", "json").stdout)
+    report = json.loads(path.read_text())
+    assert (report["version"], report["diagnosis"]["verdict"]) == (3, "stalled")
+    assert session.run_json("stacks", "--load", path, "--format", "json") == report
+    (activity,) = report["diagnosis"]["other_activity"]
+    assert (activity["members"], "send_heartbeats" in activity["text"]) == ("0", True)
+    text = session.run("stacks", "--load", path).stdout
+    assert f"Other activity:\n  [1 rank: 0]  {activity['text']}\n" in text
+    assert f"Not observed:\n  [1 rank: 0]  {report['diagnosis']['unobserved'][0]['text']}\n" in text
+    assert session.run("stacks", "--load", path, "--compare", path).stdout.startswith("earlier: stalled")
 
 
 @run_in_pid_namespace
@@ -239,30 +298,6 @@ def test_progress_tells_a_changed_state_from_a_spin(session):
 
 
 @run_in_pid_namespace
-def test_earlier_observer_of_a_loop_leaves_breakpoints_for_a_later_one(session):
-    source = "import time\nprint(flush=True)\nwhile True: time.sleep(0.05)"
-    session.start(mount=False)
-    with (
-        run_python(source),
-        tgfs.Session(session.session_directory) as client,
-        client.open("jobs/job/@all/evidence") as evidence,
-    ):
-        wait_until(lambda: b"waits_for: sleep" in client.read_bytes("jobs/job/0/wait"), "the first sleep")
-        wait_until(lambda: b"memory_change: none" in evidence.read_bytes(), "the first proof")
-        assert session.run_json("diagnose", "--format", "json")["diagnosis"]["verdict"] == "hung"
-        assert b"possible_deadline" not in evidence.read_bytes()
-
-
-@run_in_pid_namespace
-def test_python_loop_is_proven_without_address_randomization(session):
-    source = "import time\nprint(flush=True)\nwhile True: time.sleep(0.05)"
-    with run_target("setarch", "--addr-no-randomize", sys.executable, "-c", source, job="job"):
-        session.start(mount=False)
-        wait_until(lambda: "sleep" in session.run("read", "jobs/job/0/wait").stdout, "the first sleep")
-        assert session.run_json("diagnose", "--format", "json")["diagnosis"]["verdict"] == "hung"
-
-
-@run_in_pid_namespace
 def test_children_appear_below_their_rank(session):
     source = (
         "import os\ndef load_batch(): os.read(0, 1)\ndef wait_for_batch(): os.wait()\n"
@@ -299,13 +334,13 @@ def test_watch_follows_a_restart_under_another_job_name(session, tmp_path):
     ) as agent:
         agent.stdin.write(b"import time; time.sleep(600)\n")
         with start_watch(session, tmp_path / "report.json") as watch:
-            assert "undetermined" in watch.stderr.readline()
+            wait_for_log_line(watch, "is stalled")
             agent.children()[0].kill()
             agent.stdout.readline()
             with pytest.raises(subprocess.TimeoutExpired):
                 watch.wait(timeout=1)
-            agent.stdin.write(b"import signal; signal.pause()\n")
-            assert watch.communicate()[0].startswith("hung")
+            agent.stdin.write(f"{DEADLOCK}\n".encode())
+            assert "\nhung, after" in watch.communicate()[0]
         agent.children()[0].kill()
 
 

@@ -68,7 +68,7 @@ def diagnose_job(session, expected_verdict):
 @run_in_pid_namespace
 def test_culprit_is_named_without_root(session, function, expected_wait):
     with run_unprivileged_job(session.directory, function) as unprivileged:
-        suspect = diagnose_job(unprivileged, "hung")["suspects"][0]
+        suspect = diagnose_job(unprivileged, "stalled")["suspects"][0]
         assert suspect["members"] == str(CULPRIT_RANK)
         assert any(frame.startswith(f"{function} at <string>:") for frame in suspect["frames"])
         assert (

@@ -17,7 +17,8 @@ constexpr int kTimeout = 10;
 // One character a second. A job with an earlier name has more ranks.
 //   ` ` absent   `w` works   `s` stalled   `h` hung   `c` changes without progress   `t` a rank times out
 //   `n` stalled, and a rank gets a new process
-//   `e` an event that keeps its window from proving a hang
+//   `e` an event that keeps its window from proving a hang   `u` one that keeps it in need of samples
+//   `l` a loop whose window needs 9 s
 using Timelines = std::map<std::string, std::string>;
 
 struct TimedEvent {
@@ -32,7 +33,8 @@ WindowSample diagnose_window(std::string_view states, Duration duration) {
                       .is_outdated = states.substr(1).find('n') != std::string_view::npos};
   if (has_state('w')) {
     sample.verdict = Verdict::kProgressing;
-  } else if (duration == Duration() || states.back() == 't') {
+  } else if (duration == Duration() || states.back() == 't' || has_state('u') ||
+             (has_state('l') && duration < seconds(9))) {
     sample.is_decidable = true;
   } else if (!has_state('c')) {
     sample.verdict = states.back() == 'h' && !has_state('e') ? Verdict::kHung : Verdict::kStalled;
@@ -40,7 +42,7 @@ WindowSample diagnose_window(std::string_view states, Duration duration) {
   return sample;
 }
 
-// Returns the events up to the end of the timelines or the first kHang.
+// Returns the events up to the end of the timelines or the first total hang, without repetitions.
 std::vector<TimedEvent> run_watch(const Timelines& timelines) {
   StallTracker tracker{seconds(kTimeout)};
   const auto get_second = [](TimePoint time) {
@@ -67,8 +69,11 @@ std::vector<TimedEvent> run_watch(const Timelines& timelines) {
       if (!tracker.add_sample(now, job, sample)) window_times.erase(job);
     }
     const StallEvent event = tracker.take_event(now);
-    if (event.kind != Kind::kNone) events.push_back({static_cast<int>(second), event});
-    if (event.kind == Kind::kHang) break;
+    const bool is_repeated = !events.empty() && !event.needs_report &&
+                             events.back().event.kind == event.kind && events.back().event.job == event.job &&
+                             events.back().event.is_total == event.is_total;
+    if (event.kind != Kind::kNone && !is_repeated) events.push_back({static_cast<int>(second), event});
+    if (event.kind == Kind::kHang && event.is_total) break;
   }
   return events;
 }
@@ -91,16 +96,15 @@ struct Scenario {
 class StallTrackerTest : public testing::TestWithParam<Scenario> {};
 
 TEST_P(StallTrackerTest, GivesTheExpectedEvents) {
-  static const std::map<Kind, std::string> names = {{Kind::kStall, "stall"},
-                                                    {Kind::kHang, "hang"},
-                                                    {Kind::kPartialHang, "partial_hang"},
-                                                    {Kind::kStallEnd, "end"}};
+  static const std::map<Kind, std::string> names = {
+      {Kind::kStall, "stall"}, {Kind::kHang, "hang"}, {Kind::kStallEnd, "end"}};
   Timelines timelines = GetParam().timelines;
   for (auto& [job, states] : timelines) states = expand_states(states);
   std::vector<std::string> events;
   for (const auto& [time, event] : run_watch(timelines))
-    events.push_back(fmt::format("{} {}({}{})", time, names.at(event.kind), event.job,
-                                 event.needs_report ? "+report" : ""));
+    events.push_back(fmt::format("{} {}{}({}{})", time,
+                                 event.is_total || event.kind == Kind::kStallEnd ? "" : "partial_",
+                                 names.at(event.kind), event.job, event.needs_report ? "+report" : ""));
   EXPECT_EQ(fmt::to_string(fmt::join(events, ", ")), GetParam().expected_events);
 }
 
@@ -112,16 +116,26 @@ INSTANTIATE_TEST_SUITE_P(
         Scenario{"HangAfterWork", {{"a", "5w 60h"}}, "16 hang(a+report)"},
         Scenario{"HangAfterChange", {{"a", "5c 60h"}}, "16 hang(a+report)"},
         Scenario{"OneReportForLongStall", {{"a", "200s"}}, "10 stall(a+report)"},
-        Scenario{"TwoStalls", {{"a", "15s 5w 30s"}}, "10 stall(a+report), 16 end(), 30 stall(a+report)"},
+        Scenario{"TwoStalls", {{"a", "15s 5w 30s"}}, "10 stall(a+report), 16 end(a), 30 stall(a+report)"},
         Scenario{"StallBecomesHang", {{"a", "21s 60h"}}, "10 stall(a+report), 30 hang(a+report)"},
         Scenario{"HangAfterStrayEvent", {{"a", "1e 60h"}}, "10 stall(a+report), 20 hang(a+report)"},
+        Scenario{"HangAfterIncomparableSample", {{"a", "1u 60h"}}, "14 hang(a+report)"},
+        Scenario{"SlowLoop", {{"a", "60l"}}, "20 stall(a+report)"},
         Scenario{"ShortStopOfStalledJob", {{"a", "21s 8h 30s"}}, "10 stall(a+report)"},
-        Scenario{"TimeoutOfRankKeepsWindow", {{"a", "5s 3t 9s 3t 30s"}}, "10 stall(a+report)"},
+        Scenario{"TimeoutOfRankKeepsWindow", {{"a", "5s 2t 10s 2t 30s"}}, "10 stall(a+report)"},
         Scenario{"NewProcessRestartsWindow", {{"a", "5h 1n 30h"}}, "16 hang(a+report)"},
-        Scenario{"IdleStepBesideWork", {{"a", "60s"}, {"b", "60w"}}, ""},
-        Scenario{"IdleStepBesideSlowStep", {{"a", "36s"}, {"b", "1w 8s 1w 8s 1w 8s 1w 8s"}}, ""},
-        Scenario{"IdleStepBetweenShortSteps", {{"a", "40s"}, {"b", "3s 7_ 3s 7_ 3s 7_ 3s 7_"}}, ""},
-        Scenario{"IdleStepAlone", {{"a", "60s"}, {"b", "5w 55_"}}, "16 stall(a+report)"},
+        Scenario{"IdleStepBesideWork", {{"a", "60s"}, {"b", "60w"}}, "10 partial_stall(a+report)"},
+        Scenario{"IdleStepBesideSlowStep",
+                 {{"a", "36s"}, {"b", "1w 8s 1w 8s 1w 8s 1w 8s"}},
+                 "10 partial_stall(a+report)"},
+        Scenario{"IdleStepBetweenShortSteps",
+                 {{"a", "40s"}, {"b", "3s 7_ 3s 7_ 3s 7_ 3s 7_"}},
+                 "10 partial_stall(a+report)"},
+        Scenario{"IdleStepAlone", {{"a", "60s"}, {"b", "5w 55_"}}, "10 partial_stall(a+report), 16 stall(a)"},
+        Scenario{"SmallIdleStepBesideWork", {{"a", "60w"}, {"b", "60s"}}, ""},
+        Scenario{"HangBeforeStallOfLargerStep",
+                 {{"a", "20w 40s"}, {"b", "60h"}},
+                 "10 partial_hang(b+report), 30 hang(b)"},
         Scenario{"StallOfAllStepsNamesLargest", {{"a", "60s"}, {"b", "60s"}}, "10 stall(a+report)"},
         Scenario{"HangBesideIdleStep", {{"a", "60s"}, {"b", "60h"}}, "10 hang(b+report)"},
         Scenario{"HangBesideWork", {{"a", "60h"}, {"b", "30w 30_"}}, "10 partial_hang(a+report), 40 hang(a)"},
@@ -146,25 +160,21 @@ TEST(StallTrackerModelTest, EventsMatchRandomTimelines) {
     ASSERT_FALSE(events.empty());
     ASSERT_EQ(events.back().event.kind, Kind::kHang);
     EXPECT_LE(events.back().time, 153 + 2 * kTimeout + 4);
-    bool is_stall_reported = false;
+    std::string last_report;
     for (const auto& [time, event] : events) {
       ++event_counts[event.kind];
-      if (event.kind == Kind::kStall || event.kind == Kind::kStallEnd) {
-        ASSERT_EQ(std::exchange(is_stall_reported, event.kind == Kind::kStall),
-                  event.kind == Kind::kStallEnd);
-      }
       if (event.kind == Kind::kStallEnd) continue;
-      if (event.kind != Kind::kStall) {
-        ASSERT_EQ(timelines[event.job][time], 'h');
-      }
+      if (event.needs_report) last_report = event.job;
+      ASSERT_TRUE(!event.is_total || last_report == event.job);
+      ASSERT_TRUE(event.kind != Kind::kHang || timelines[event.job][time] == 'h');
       for (const auto& [job, states] : timelines) {
-        if (event.kind == Kind::kPartialHang && job != event.job) continue;
+        if (!event.is_total && job != event.job) continue;
         const std::string recent_states = states.substr(time - kTimeout + 1, kTimeout);
         ASSERT_THAT(recent_states, testing::MatchesRegex(" +|[shte]*[she]")) << job << " at " << time;
       }
     }
   }
-  EXPECT_EQ(event_counts.size(), 4);
+  EXPECT_EQ(event_counts.size(), 3);
 }
 
 }  // namespace
