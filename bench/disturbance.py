@@ -1,58 +1,65 @@
-"""Counts the system calls that return early while the stacks of a socket transfer are read continuously.
-
-Needs the test programs (`make build-tests`). With all signals blocked, the target takes the path of a host
-that refuses perf_event_open.
-"""
+"""Counts the effects of continuous reads on a process that provokes each of the remaining races."""
 
 import argparse
+import itertools
 import os
 import statistics
 import subprocess
+import sys
 import tempfile
 import time
 from pathlib import Path
 
+KINDS = ("write", "handled_signal", "ignored_signal", "nanosleep")
+WITHOUT_PERF_EVENTS = [
+    sys.executable,
+    str(Path(__file__).parents[1] / "tests/e2e/without_new_system_calls.py"),
+]
 
-def measure_transfer(command: list[str], process_list: Path, duration_s: float) -> str:
+
+def measure_effects(command: list[str], process_list: Path, file_name: str, duration_s: float) -> str:
     latencies_s: list[float] = []
-    early_return_count = 0
-    while sum(latencies_s) < duration_s:
-        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as target:
-            assert target.stdout is not None
-            target.stdout.readline()
-            with (process_list / f"{target.pid}/thread_stacks").open("rb", buffering=0) as stacks:
-                while target.poll() is None:
-                    start_time = time.monotonic()
-                    try:
-                        os.pread(stacks.fileno(), 1 << 20, 0)
-                    except ProcessLookupError:
-                        break
-                    latencies_s.append(time.monotonic() - start_time)
-            early_return_count += int(target.stdout.read().split()[0])
+    failure_count = 0
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as target:
+        assert target.stdout is not None
+        target.stdout.readline()
+        end_time = time.monotonic() + duration_s
+        while (start_time := time.monotonic()) < end_time:
+            try:
+                (process_list / f"{target.pid}/{file_name}").read_bytes()
+            except OSError:
+                failure_count += 1
+            latencies_s.append(time.monotonic() - start_time)
+        effect_count = int(target.communicate()[0])
     median_ms = statistics.median(latencies_s) * 1000
-    return f"{early_return_count} early returns in {len(latencies_s)} reads, median {median_ms:.1f} ms"
+    return f"{effect_count} in {len(latencies_s)} reads, {failure_count} failed, p50 {median_ms:.1f} ms"
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--tgfs", default="build/bin/tgfs")
-    parser.add_argument("--target", default="build/tests/bin/transfer_target")
     parser.add_argument("--seconds", type=float, default=10, help="For each row.")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         os.environ["TGFS_SESSION"] = f"{directory}/session"
-        mount = Path(directory, "mnt")
+        program, mount = f"{directory}/target", Path(directory, "mnt")
         mount.mkdir()
-        subprocess.run([arguments.tgfs, "up", "--mount", mount], check=True, stdout=subprocess.DEVNULL)
-        try:
-            process_list = next((mount / "nodes").iterdir()) / "proc"
-            for options in ((), ("block-signals",)):
-                for compute_us, block_count in [(0, 2000), (1000, 1000), (20000, 50)]:
-                    command = [arguments.target, str(block_count), str(compute_us), *options]
-                    summary = measure_transfer(command, process_list, arguments.seconds)
-                    print(f"{compute_us} us between blocks", *options, f": {summary}", flush=True)
-        finally:
-            subprocess.run([arguments.tgfs, "down"], check=False)
+        source = Path(__file__).with_name("disturbance_target.c")
+        subprocess.run(["gcc", "-g", "-O1", "-pthread", "-o", program, source], check=True)
+        for wrapper in ([], WITHOUT_PERF_EVENTS):
+            file_names = ["stack"] if wrapper else ["stack", "variables"]
+            command = [*wrapper, arguments.tgfs, "up", "--mount", str(mount)]
+            subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+            try:
+                process_list = next((mount / "nodes").iterdir()) / "proc"
+                for file_name, kind in itertools.product(file_names, KINDS):
+                    summary = measure_effects([program, kind], process_list, file_name, arguments.seconds)
+                    print(
+                        f"{'without' if wrapper else 'with'} perf events, {file_name}, {kind}: {summary}",
+                        flush=True,
+                    )
+            finally:
+                subprocess.run([arguments.tgfs, "down"], check=False, stdout=subprocess.DEVNULL)
 
 
 if __name__ == "__main__":

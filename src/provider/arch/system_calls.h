@@ -1,4 +1,4 @@
-// How each system call responds to a ptrace stop.
+// What the number and the arguments of a sleeping thread's system call mean.
 #pragma once
 
 #include <vector>
@@ -6,14 +6,6 @@
 #include "provider/arch/abi.h"
 
 namespace tgfs::arch {
-
-// Whether the kernel continues the call after a stop, with the same result and at the same deadline,
-// provided that its descriptors and its futex word are unchanged.
-bool is_exactly_resumable(uint64_t system_call, const Registers& registers);
-
-// Whether a stop or an ignored signal can make the call return a short count, or fail with EINTR without any
-// effect, instead of restarting (signal(7)).
-bool can_end_at_wakeup(uint64_t system_call);
 
 // After a stop, a timed wait continues as restart_syscall with the arguments of the original call. Only
 // futex, poll and the sleeps do so, and their arguments differ in shape.

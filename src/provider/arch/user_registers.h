@@ -44,18 +44,30 @@ std::optional<UserRegisters> read_user_registers(pid_t thread_id);
 // Two words for each 128-bit register, and then one digest of all other data registers.
 using VectorRegisters = std::array<uint64_t, 2 * kVectorRegisterCount + 1>;
 std::optional<VectorRegisters> read_vector_registers(pid_t thread_id);
-// Makes the kernel restart a call that the stop alone has failed with EINTR, if the architecture allows it.
-void restart_system_call(pid_t thread_id, const UserRegisters& registers);
 
-struct FinishedCall {
+struct SystemCall {
   uint64_t number = 0;
+  std::array<uint64_t, kArgumentRegisters.size()> arguments{};
+};
+
+struct FinishedCall : SystemCall {
   int64_t result = 0;
 };
 
-// Returns the call from which the stopped thread is returning, if its arguments are still in the registers.
-std::optional<FinishedCall> find_finished_call(const UserRegisters& registers);
-// Makes the kernel discard the result of that call, and start it again.
-void repeat_system_call(pid_t thread_id);
+// The functions below are for the tracer of a stopped thread, and allocate no memory. `registers` are those
+// of the stop, before any change.
+
+// Returns the call whose result the thread is about to receive. A call of a 32-bit thread is returned only
+// after EINTR, and only for restart_system_call.
+std::optional<FinishedCall> find_finished_call(pid_t thread_id, const UserRegisters& registers);
+// Makes the thread repeat `call`, which has failed with EINTR, unless a signal handler runs first.
+// `has_handled_signal` tells whether one is pending.
+void restart_system_call(pid_t thread_id, const UserRegisters& registers, const SystemCall& call,
+                         bool has_handled_signal);
+// Makes the thread's next instruction the finished call's, with the number and arguments of `call`.
+void set_next_call(pid_t thread_id, const UserRegisters& registers, const SystemCall& call);
+// Restores `registers`, with `result` as the finished call's.
+void set_call_result(pid_t thread_id, const UserRegisters& registers, int64_t result);
 
 // For a signal handler. If its return would start or restart `system_call`, the call fails with EINTR
 // instead.

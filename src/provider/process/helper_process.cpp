@@ -1,9 +1,11 @@
 #include "provider/process/helper_process.h"
 
+#include <pthread.h>
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
 #include <array>
 #include <cerrno>
@@ -15,7 +17,7 @@ extern "C" decltype(clone) clone_without_interceptor asm("__clone");
 namespace tgfs::process {
 namespace {
 
-constexpr size_t kStackBytes = size_t{128} << 10U;
+constexpr size_t kStackBytes = size_t{256} << 10U;
 
 struct HelperArguments {
   absl::FunctionRef<void()> function;
@@ -48,19 +50,6 @@ __attribute__((no_sanitize("address", "thread"))) int run_in_helper_process(
   if (pid > 0) syscall(SYS_wait4, pid, nullptr, __WALL, nullptr);
   pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
   return error_code;
-}
-
-void HelperMutex::lock() {
-  for (;;) {
-    const uint32_t release_count = releases_.get_count();
-    if (pthread_t previous = 0; owner_.compare_exchange_strong(previous, pthread_self())) return;
-    releases_.wait_for_event(release_count, kNever);
-  }
-}
-
-void HelperMutex::unlock() {
-  if (owner_ == pthread_self()) owner_ = 0;
-  releases_.add_event();
 }
 
 }  // namespace tgfs::process

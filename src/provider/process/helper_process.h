@@ -2,9 +2,6 @@
 #pragma once
 
 #include <absl/functional/function_ref.h>
-#include <pthread.h>
-
-#include "base/common/event_count.h"
 
 namespace tgfs::process {
 
@@ -12,19 +9,8 @@ namespace tgfs::process {
 // exit. The child shares the memory and the descriptors, and takes over the calling thread's name and
 // thread-local variables. It starts with all signals blocked, and gets `parent_death_signal`
 // when the calling thread exits.
-// Returns 0, or the errno of `clone`.
+// SIGKILL can end it at any instruction, and it must not wait for a paused parent: it may take no mutex,
+// which excludes `malloc`. Returns 0, or the errno of `clone`.
 int run_in_helper_process(absl::FunctionRef<void()> function, int parent_death_signal);
-
-// The only mutex that a helper may take, since SIGKILL can end it at any instruction. That excludes `malloc`.
-class HelperMutex {
- public:
-  void lock();
-  // Has no effect unless the calling thread or its helper holds the mutex.
-  void unlock();
-
- private:
-  std::atomic<pthread_t> owner_ = 0;
-  EventCount releases_;
-};
 
 }  // namespace tgfs::process

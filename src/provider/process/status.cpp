@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "base/common/text.h"
+#include "provider/process/capture/user_mode_timer.h"
 #include "provider/process/polling.h"
 #include "provider/process/stop_state.h"
 
@@ -68,6 +69,7 @@ Result<std::string> read_status(const Process& process, std::string_view node_na
   append_field("virtual_kb", memory.virtual_bytes / 1024);
   append_field("cpu_time_ms", stat->cpu_ticks * 1000 / sysconf(_SC_CLK_TCK));
   append_field("cpu_percent", fmt::format("{:.1f}", cpu_usage.measure_percent(process.get_key(), *stat)));
+  append_field("sampling", are_samples_limited_to_user_mode() ? "user_mode" : "all_modes");
   if (identity && !identity->slurm_job.empty()) append_field("slurm_job", identity->slurm_job);
   return text;
 }

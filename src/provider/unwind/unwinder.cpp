@@ -113,7 +113,14 @@ class Unwinder {
 
     Frame frame{.stack_pointer = cursor.get_stack_pointer(),
                 .frame_address = step && !step->skips_frame ? step->caller.get_stack_pointer() : 0};
-    if (options_.keeps_registers) frame.registers = std::make_shared<const Registers>(cursor.registers);
+    if (options_.keeps_registers) {
+      Registers registers = cursor.registers;
+      // A sleeping thread does not show its frame pointer, which clang uses as the base of variables.
+      if (!registers[kFramePointer] && frame.frame_address != 0 && !step->is_inferred && rules->compiled &&
+          rules->compiled->base_register == kFramePointer)
+        registers[kFramePointer] = frame.frame_address - rules->compiled->base_offset;
+      frame.registers = std::make_shared<const Registers>(registers);
+    }
     if (!file || rules->is_signal_frame) {
       frame.text = file ? "[signal frame]" : std::move(region->label);
       if (frame.text == kGeneratedCodeFrame) {

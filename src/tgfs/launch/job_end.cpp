@@ -1,6 +1,7 @@
 #include "tgfs/launch/job_end.h"
 
 #include <re2/re2.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -82,10 +83,13 @@ bool wait_for_children_or_job_end() {
   sigemptyset(&signals);
   for (const int number : {SIGCHLD, SIGCONT, SIGTERM}) sigaddset(&signals, number);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  prctl(PR_SET_CHILD_SUBREAPER, 1);
   TimePoint continue_time = kNever;
   TimePoint terminate_time = kNever;
   bool is_ending = false;
   while (reap_children()) {
+    // The end of the step would kill them in the middle of a call.
+    for (const pid_t pid : list_remaining_tracers()) kill(pid, SIGTERM);
     if (is_ending && !has_other_steps()) return true;
     siginfo_t information{};
     const int number = sigtimedwait(&signals, &information, is_ending ? &kPollInterval : nullptr);

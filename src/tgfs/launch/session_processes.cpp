@@ -9,6 +9,7 @@
 
 #include "base/common/child_process.h"
 #include "base/common/host_name.h"
+#include "base/common/text.h"
 #include "base/common/time.h"
 #include "provider/process/polling.h"
 #include "provider/process/process.h"
@@ -69,12 +70,18 @@ bool is_below_reaper(const std::string& tag, pid_t pid) {
   return has_entry(read_process_file(pid, "cmdline"), format_tag_option(tag));
 }
 
+// A tracer exits by itself, once it has completed the system calls that it has interrupted.
+bool is_tracer_command(std::string_view name) { return trim_text(name) == process::kTracerThreadName; }
+bool is_session_command(std::string_view name) {
+  return name.starts_with("tgfs") && !is_tracer_command(name);
+}
+
 // Returns nothing unless `pid` has `tag`. The name comes first, because reading the environment of an
 // unrelated process blocks while that process is stuck in a page fault.
 std::optional<ProcessKind> classify_process(const std::string& tag, pid_t pid) {
   const std::string name = read_process_file(pid, "comm");
   const bool is_srun = name == "srun\n";
-  if (!is_srun && !name.starts_with("tgfs")) return std::nullopt;
+  if (!is_srun && !is_session_command(name)) return std::nullopt;
   // The environment of a process that has another primary group is not readable.
   const Result<std::string> environment = read_file(fmt::format("/proc/{}/environ", pid));
   if (!(environment ? has_entry(*environment, format_tag_variable(tag)) : is_below_reaper(tag, pid)))
@@ -142,7 +149,7 @@ std::set<std::string> list_running_tags() {
   const std::string prefix = '\0' + format_tag_variable("");
   std::set<std::string> tags;
   for (const pid_t pid : process::list_ids("/proc").value_or(std::vector<pid_t>())) {
-    if (!read_process_file(pid, "comm").starts_with("tgfs")) continue;
+    if (!is_session_command(read_process_file(pid, "comm"))) continue;
     const std::string environment = '\0' + read_process_file(pid, "environ");
     if (const size_t index = environment.find(prefix); index != std::string::npos)
       tags.emplace(&environment[index + prefix.size()]);
@@ -170,13 +177,24 @@ Status run_reaper(const std::vector<std::string>& arguments) {
   ignore_job_signals();
   if (const Result<pid_t> pid = start_program(arguments); !pid) return forward_error(pid);
   closefrom(STDIN_FILENO);
-  wait_for_all_children();
+  while ((wait(nullptr) > 0 || errno == EINTR) && list_remaining_tracers().empty()) {
+  }
   return {};
 }
 
-void wait_for_all_children() {
-  while (wait(nullptr) > 0 || errno == EINTR) {
+std::vector<pid_t> list_remaining_tracers() {
+  // A simulation has thousands of children, and the first ones decide.
+  std::array<char, 512> buffer;
+  const FileDescriptor file(open("/proc/thread-self/children", O_RDONLY | O_CLOEXEC));
+  const ssize_t size = read(file.get(), buffer.data(), buffer.size());
+  std::vector<pid_t> pids;
+  for (const std::string_view field :
+       split_fields({buffer.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))}, ' ')) {
+    const auto pid = parse_unsigned<pid_t>(field);
+    if (pid && !is_tracer_command(read_process_file(*pid, "comm"))) return {};
+    if (pid) pids.push_back(*pid);
   }
+  return pids;
 }
 
 bool has_session_processes(const std::string& tag) {

@@ -31,9 +31,10 @@ std::string get_tgfs_path();
 // Starts a persistent process that has `tag`, below a reaper.
 Result<std::unique_ptr<Subprocess>> start_session_process(const std::string& tag, SubprocessOptions options);
 
-// The body of `tgfs reap`: runs `arguments`, and returns when no descendant is left.
+// The body of `tgfs reap`: runs `arguments`, and returns when no descendant but a tracer is left.
 Status run_reaper(const std::vector<std::string>& arguments);
-void wait_for_all_children();
+// Returns the calling thread's children if all are tracers that have outlived their node server.
+std::vector<pid_t> list_remaining_tracers();
 
 bool has_session_processes(const std::string& tag);
 // Sends SIGCONT to the stopped processes that have `tag`, and returns whether there were any.

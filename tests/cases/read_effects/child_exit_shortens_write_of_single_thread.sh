@@ -1,6 +1,6 @@
 #!/bin/bash
 # A rank with one thread computes, starts a short helper and makes a blocking write to a slow pipe. It has no signal handler,
-# so no write returns a short count. That also holds while tgfs reads its registers, with perf events allowed.
+# so no write returns a short count. That also holds while tgfs reads its variables, with perf events allowed.
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 << 'END'
@@ -27,7 +27,7 @@ import contextlib, os, sys, time, tgfs
 session, deadline = tgfs.Session(), time.monotonic() + 15
 while time.monotonic() < deadline and not os.path.getsize("log"):
     with contextlib.suppress(OSError):
-        session.read_bytes(f"nodes/login/proc/{sys.argv[1]}/{'registers' if sys.argv[2] == '1' else 'status'}")
+        session.read_bytes(f"nodes/login/proc/{sys.argv[1]}/{'variables' if sys.argv[2] == '1' else 'status'}")
 END
 expect_status 0
 expect_equal "short writes ($(head -1 log))" 0 "$(wc -l < log)"

@@ -1,12 +1,12 @@
 #!/bin/bash
-# The node server gets SIGSTOP while a client reads `registers` of a spinning rank. The rank does not stay in a ptrace
+# The node server gets SIGSTOP while a client reads `variables` of a spinning rank. The rank does not stay in a ptrace
 # stop for as long as the node server is paused.
 . "$CASE_COMMON"
 trigger=1
 compile_c spin <<< 'int main(void) { for (;;); }'
 start_job 1 ./spin
 start_session
-if ((trigger)); then file_name=registers; else file_name=stack; fi
+if ((trigger)); then file_name=variables; else file_name=stack; fi
 python3 -c 'import sys, time, tgfs
 deadline = time.monotonic() + 60
 with tgfs.Session() as session, session.open(f"jobs/job/@all/{sys.argv[1]}") as group:

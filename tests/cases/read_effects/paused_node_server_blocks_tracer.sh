@@ -1,10 +1,10 @@
 #!/bin/bash
-# The node server is paused at random instants while clients read sleeping ranks. Within 2 s of each pause, no thread of a
+# The node server is paused at random instants while clients read spinning ranks. Within 2 s of each pause, no thread of a
 # rank is still in a tracing stop. With trigger=0 the node server resumes before the check.
 . "$CASE_COMMON"
 trigger=1
-compile_c program -g <<< 'int main(void) { for (;;) pause(); }'
-start_job 24 ./program
+compile_c program -g <<< 'int main(void) { for (;;); }'
+start_job 3 ./program
 start_session
 cat > client.py << 'END'
 import contextlib, os, random, signal, sys, time, tgfs
@@ -13,7 +13,7 @@ trigger, server_pid, *rank_pids = map(int, sys.argv[1:])
 def list_stopped_pids():
     return [pid for pid in rank_pids if open(f"/proc/{pid}/stat").read().split()[2] == "t"]
 
-for file_name in ("registers", "status", "variables"):
+for file_name in ("variables", "status", "variables"):
     if os.fork() == 0:
         session = tgfs.Session()
         while True:

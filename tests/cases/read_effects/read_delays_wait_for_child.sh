@@ -1,6 +1,6 @@
 #!/bin/bash
 # A rank's main thread stays in the kernel. Its other thread runs children that sleep for 300 ms, and waits for each. No wait
-# returns more than 500 ms late, also while tgfs reads the main thread's registers.
+# returns more than 500 ms late, also while tgfs reads the main thread's variables.
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 << 'END'
@@ -31,7 +31,7 @@ int main(void) {
 END
 start_job 1 ./program > delays
 start_session
-file_name=registers
+file_name=variables
 ((trigger)) || file_name=status
 run_tgfs read "nodes/@login:timeout=8s/proc/${rank_pids[0]}/$file_name"
 sleep 1

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A rank with two threads runs a set-user-ID helper again and again, as it would run sudo, fusermount3 or nvidia-modprobe.
-# Each helper gets its effective user ID, also while tgfs reads the rank's registers.
+# Each helper gets its effective user ID, also while tgfs reads the rank's variables.
 # user: root
 . "$CASE_COMMON"
 trigger=1
@@ -29,7 +29,7 @@ start_job 1 ./program > log
 start_session
 sleep 1
 expect_equal 'failed helpers without reads' 0 "$(wc -l < log)"
-file_name=registers
+file_name=variables
 ((trigger)) || file_name=status
 for _ in {1..300}; do "${as_user[@]}" tgfs read "nodes/login/proc/${rank_pids[0]}/$file_name" > /dev/null || true; done
 expect_equal "failed helpers during 300 reads ($(head -1 log))" 0 "$(wc -l < log)"

@@ -1,7 +1,6 @@
 #!/bin/bash
 # The rank's seccomp filter refuses restart_syscall, as an allowlist made from a trace does. A read of `registers` does not end
 # its sleep. With trigger=0 the filter allows that call.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -DTRIGGER="$trigger" << 'END'

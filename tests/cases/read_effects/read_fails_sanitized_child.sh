@@ -1,6 +1,6 @@
 #!/bin/bash
 # A rank with two threads runs short programs that were built with -fsanitize=address, whose leak check traces their own
-# threads at the exit. Each exits with status 0, also while tgfs reads the rank's registers.
+# threads at the exit. Each exits with status 0, also while tgfs reads the rank's variables.
 . "$CASE_COMMON"
 trigger=1
 compile_c helper -fsanitize=address <<< 'int main(void) { return 0; }'
@@ -24,7 +24,7 @@ start_job 1 ./program > log 2> errors
 start_session
 sleep 1
 expect_equal 'failed helpers without reads' 0 "$(wc -l < log)"
-file_name=registers
+file_name=variables
 ((trigger)) || file_name=status
 for _ in {1..500}; do tgfs read "nodes/login/proc/${rank_pids[0]}/$file_name" > /dev/null || true; done
 expect_equal "failed helpers during 500 reads ($(head -3 errors))" 0 "$(wc -l < log)"

@@ -1,9 +1,6 @@
 #!/bin/bash
 # Single-threaded ranks bound a `waitpid` with a SIGALRM whose handler lacks SA_RESTART. Each alarm ends the call with
-# EINTR, also while `registers` is read. With trigger=0 the client reads `stack`, which stops no sleeping thread.
-# After the detach, Linux returns to user mode to restart the call. A signal that arrives just then runs its handler before
-# the restart, and the call then blocks without a bound.
-# expected_failure: race
+# EINTR, also while `registers` is read. With trigger=0 the client reads `stack`.
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g << 'END'

@@ -1,7 +1,6 @@
 #!/bin/bash
 # A rank without signal handlers sleeps with nanosleep(&interval, &interval) in a loop. Only an interrupted sleep writes the
 # remaining time, so `interval` never changes. That also holds after tgfs has read the rank's registers.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g << 'END'

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A rank with two threads has a child process that starts a short helper before each blocking write to a slow pipe. It has
-# no signal handler, so no write returns a short count. That also holds while tgfs reads the rank's registers.
+# no signal handler, so no write returns a short count. That also holds while tgfs reads the rank's variables.
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 << 'END'
@@ -28,7 +28,7 @@ int main(void) {
 END
 start_job 1 ./program > log
 start_session
-file_name=registers
+file_name=variables
 ((trigger)) || file_name=status
 for _ in {1..300}; do tgfs read "nodes/login/proc/${rank_pids[0]}/$file_name" > /dev/null || true; done
 expect_equal "short writes during 300 reads ($(head -1 log))" 0 "$(wc -l < log)"

@@ -1,7 +1,6 @@
 #!/bin/bash
 # A rank's main thread computes, beside a helper thread. A timer keeps sending SIGALRM, which Linux gives to the main thread,
 # also while tgfs reads `registers`. With trigger=0 the reads are of `status`.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 << 'END'

@@ -1,7 +1,6 @@
 #!/bin/bash
 # A rank ignores SIGUSR1, which another process keeps sending. Its main thread computes, and a worker sleeps in epoll_wait,
 # which never returns, also while tgfs reads `registers`. With trigger=0 the reads are of `status`.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 << 'END'

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A rank blocks all signals for a critical section of about 50 us, and collects the pending ones with sigtimedwait or
-# from a signalfd before it unblocks them. Reads of `registers` add no signal to the job.
+# from a signalfd before it unblocks them. Reads of `variables` add no signal to the job.
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 << 'END'
@@ -28,7 +28,7 @@ END
 start_rank 0 2 ./program >> received_signals
 start_rank 1 2 ./program signalfd >> received_signals
 start_session
-if ((trigger)); then file_name=registers; else file_name=stack; fi
+if ((trigger)); then file_name=variables; else file_name=stack; fi
 run_command python3 -c 'import sys, time, tgfs
 deadline, read_count = time.monotonic() + 15, 0
 with tgfs.Session() as session:

@@ -1,7 +1,6 @@
 #!/bin/bash
 # perf_event_open is refused. Two ranks compute, and keep making large writes to a blocking pipe. Rank 1 also sleeps briefly.
 # Some stack of each is in the computation. With trigger=0 the writes have 8 bytes.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 -fno-inline -DTRIGGER=$trigger << 'END'

@@ -1,7 +1,6 @@
 #!/bin/bash
-# A rank has a SIGTERM handler for checkpoints and a helper thread, as every MPI rank has. Its main thread sleeps. `variables`
-# shows its step, which is in a callee-saved register. With trigger=0 there is no handler.
-# expected_failure: strict
+# A rank has a SIGTERM handler for checkpoints and a helper thread, as every MPI rank has. Its main thread sleeps. Its step is in a
+# callee-saved register, so `variables` marks it, and shows it after a `stop`. With trigger=0 there is no handler.
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O2 -DHAS_HANDLER=$trigger << 'END'
@@ -19,6 +18,10 @@ int main(int argument_count, char** arguments) {
 }
 END
 start_job 1 ./program
+wait_until_idle
 start_session
+run_tgfs read jobs/job/0/variables
+expect_output 'main.step: <unavailable>'
+run_tgfs write jobs/job/0/ctl stop
 run_tgfs read jobs/job/0/variables
 expect_output 'main.step: 42'

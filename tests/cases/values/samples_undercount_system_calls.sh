@@ -1,7 +1,7 @@
 #!/bin/bash
 # A rank spends about 80% of its time in system calls that do not sleep. At least half of its stacks show them.
-# With trigger=0 it sleeps for that time instead.
-# expected_failure: race
+# With trigger=0 it sleeps for that time instead. A privileged node server samples the kernel too.
+# user: root
 . "$CASE_COMMON"
 trigger=1
 compile_c program -DTRIGGER=$trigger << 'END'

@@ -31,7 +31,14 @@ def read_global(hosts, name):
 @pytest.mark.parametrize("options", ["-O0", "-O2", "-O2 -gdwarf-4", "-O2 -gsplit-dwarf"])
 def test_variables_of_cpp(hosts, tmp_path, options):
     hosts.start_hosts([build_types(tmp_path, options)])
-    variables = read_variables(hosts, ("main.", "ocean.", "wait_for_halo."))
+    prefixes = ("main.", "ocean.", "wait_for_halo.")
+    sleeping_variables = read_variables(hosts, prefixes)
+    hosts.session.run("write", "jobs/solver/0/ctl", "stop")
+    variables = read_variables(hosts, prefixes)
+    # Only a stopped thread shows its callee-saved registers.
+    assert sleeping_variables.keys() == variables.keys()
+    changed_values = {value for name, value in sleeping_variables.items() if value != variables[name]}
+    assert changed_values <= (set() if options == "-O0" else {"<unavailable>"})
     expected = {
         "main.step": "100",
         "ocean.Grid.relax.this": "<Grid*>",

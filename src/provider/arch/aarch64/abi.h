@@ -27,7 +27,10 @@ inline constexpr std::array kArgumentRegisters = {kX0, kX1, kX2, kX3, kX4, kX5};
 inline constexpr unsigned kFirstVectorRegister = 64;
 inline constexpr size_t kVectorRegisterCount = 32;
 
-inline constexpr bool kCanRestartSystemCalls = false;  // See restart_system_call.
+// Whether find_finished_call works on every kernel.
+inline constexpr bool kCanAlwaysCompleteCalls = false;
+
+inline constexpr RegisterNumber kResultRegister = kX0;  // Of a system call.
 
 inline constexpr size_t kMaxInstructionBytes = 12;
 

@@ -1,14 +1,19 @@
 #include "provider/arch/user_registers.h"
 
 #include <elf.h>
+#include <fcntl.h>
 #include <sys/ptrace.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <bit>
 #include <cerrno>
+#include <cstdio>
 #include <cstring>
+#include <span>
 #include <string>
+#include <tuple>
 
 namespace tgfs::arch {
 namespace {
@@ -22,6 +27,50 @@ template <typename Value>
 bool read_register_set(pid_t thread_id, uintptr_t type, Value& value) {
   iovec buffer{&value, sizeof(value)};
   return ptrace(PTRACE_GETREGSET, thread_id, type, &buffer) == 0;
+}
+
+template <typename Value>
+bool write_register_set(pid_t thread_id, uintptr_t type, Value value) {
+  iovec buffer{&value, sizeof(value)};
+  return ptrace(PTRACE_SETREGSET, thread_id, type, &buffer) == 0;
+}
+
+// Returns the count of bytes that were read.
+size_t read_memory(pid_t thread_id, uint64_t address, std::span<std::byte> buffer) {
+  const iovec local{buffer.data(), buffer.size()};
+  const iovec remote{std::bit_cast<void*>(address), buffer.size()};
+  return std::max<ssize_t>(0, process_vm_readv(thread_id, &local, 1, &remote, 1, 0));
+}
+
+// Whether a signal frame below the stack pointer holds `values`, so that rt_sigreturn may have restored them.
+bool has_signal_frame(pid_t thread_id, const user_regs_struct& values) {
+  constexpr size_t kSize = offsetof(user_regs_struct, pstate);
+  constexpr uint64_t kPageBytes = 4096;
+  std::array<std::byte, 4 * kPageBytes> stack;  // Exceeds a frame with the registers of SVE.
+  // The lowest pages may be unmapped.
+  for (size_t size = stack.size(); size > 0; size -= kPageBytes) {
+    if (read_memory(thread_id, values.sp - size, std::span(stack).first(size)) == size)
+      return memmem(stack.data(), size, &values, kSize) != nullptr;
+  }
+  return false;
+}
+
+// The result of a call replaces its first argument in x0. ptrace does not show the kernel's copy, and /proc
+// only while the thread has a call number, which the kernel clears before a stop.
+std::optional<uint64_t> read_first_argument(pid_t thread_id, int call_number) {
+  std::array<char, 256> text{};
+  std::snprintf(text.data(), text.size(), "/proc/%d/syscall", thread_id);
+  const int descriptor = open(text.data(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return std::nullopt;
+  text = {};
+  if (write_register_set(thread_id, NT_ARM_SYSTEM_CALL, call_number))
+    std::ignore = read(descriptor, text.data(), text.size() - 1);
+  write_register_set(thread_id, NT_ARM_SYSTEM_CALL, -1);
+  close(descriptor);
+  char* arguments = nullptr;
+  if (std::strtol(text.data(), &arguments, 10) != call_number || arguments == text.data())
+    return std::nullopt;
+  return std::strtoull(arguments, nullptr, 16);
 }
 
 }  // namespace
@@ -83,11 +132,39 @@ std::optional<VectorRegisters> read_vector_registers(pid_t thread_id) {
   return words;
 }
 
-// Before the stop, the kernel overwrites the call's first argument with its result, and ptrace does not show
-// the kernel's copy.
-void restart_system_call(pid_t /*thread_id*/, const UserRegisters& /*registers*/) {}
-std::optional<FinishedCall> find_finished_call(const UserRegisters& /*registers*/) { return std::nullopt; }
-void repeat_system_call(pid_t /*thread_id*/) {}
+std::optional<FinishedCall> find_finished_call(pid_t thread_id, const UserRegisters& registers) {
+  const user_regs_struct& values = registers.general;
+  std::remove_const_t<decltype(kSystemCallCode)> code{};
+  read_memory(thread_id, values.pc - code.size(), std::as_writable_bytes(std::span(code)));
+  if (code != kSystemCallCode || has_signal_frame(thread_id, values)) return std::nullopt;
+  const auto first_argument = read_first_argument(thread_id, static_cast<int>(values.regs[kX8]));
+  // Newer kernels overwrite their copy with x0 when the call number is set.
+  if (first_argument.value_or(values.regs[kX0]) == values.regs[kX0]) return std::nullopt;
+  FinishedCall call{{.number = values.regs[kX8]}, static_cast<int64_t>(values.regs[kX0])};
+  std::copy_n(values.regs, call.arguments.size(), call.arguments.begin());
+  call.arguments[0] = *first_argument;
+  return call;
+}
+
+// The kernel has decided against its own restart before the stop.
+void restart_system_call(pid_t thread_id, const UserRegisters& registers, const SystemCall& call,
+                         bool has_handled_signal) {
+  if (!has_handled_signal) set_next_call(thread_id, registers, call);
+}
+
+void set_next_call(pid_t thread_id, const UserRegisters& registers, const SystemCall& call) {
+  user_regs_struct values = registers.general;
+  values.pc -= kSystemCallCode.size();
+  values.regs[kX8] = call.number;
+  std::ranges::copy(call.arguments, values.regs);
+  write_register_set(thread_id, NT_PRSTATUS, values);
+}
+
+void set_call_result(pid_t thread_id, const UserRegisters& registers, int64_t result) {
+  user_regs_struct values = registers.general;
+  values.regs[kX0] = result;
+  write_register_set(thread_id, NT_PRSTATUS, values);
+}
 
 void cancel_system_call(ucontext_t& context, int system_call) {
   mcontext_t& machine = context.uc_mcontext;

@@ -28,9 +28,12 @@ inline constexpr std::array kCallArgumentRegisters = {kRdi, kRsi, kRdx, kRcx, kR
 inline constexpr unsigned kFirstVectorRegister = 17;
 inline constexpr size_t kVectorRegisterCount = 16;
 
-// The most that decode_instruction reads.
-inline constexpr bool kCanRestartSystemCalls = true;  // See restart_system_call.
+// Whether find_finished_call works on every kernel.
+inline constexpr bool kCanAlwaysCompleteCalls = true;
 
+inline constexpr RegisterNumber kResultRegister = kRax;  // Of a system call.
+
+// The most that decode_instruction reads.
 inline constexpr size_t kMaxInstructionBytes = 15;
 
 // Of `tid` in glibc's thread descriptor. glibc publishes it to libthread_db as _thread_db_pthread_tid.

@@ -1,9 +1,7 @@
 #include "provider/arch/user_registers.h"
 
 #include <elf.h>
-#include <sys/ioctl.h>
 #include <sys/ptrace.h>
-#include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <algorithm>
@@ -11,8 +9,7 @@
 #include <cerrno>
 #include <cstring>
 #include <string>
-
-#include "provider/arch/system_calls.h"
+#include <tuple>
 
 namespace tgfs::arch {
 namespace {
@@ -35,20 +32,8 @@ constexpr auto kRegisterNames = std::to_array<std::pair<std::string_view, Regist
                                                                                             {"r14", kR14},
                                                                                             {"r15", kR15}});
 
-constexpr uint64_t k32BitCodeSegment = 0x23;
 constexpr uint64_t kLongModeCodeSegment = 0x33;
-// The calls of can_end_at_wakeup, with `socketcall` and `ipc`. Their header, asm/unistd_32.h, conflicts with
-// sys/syscall.h.
-constexpr auto kInterrupted32BitCalls =
-    std::to_array<uint64_t>({3,   4,   102, 117, 145, 146, 177, 187, 239, 247, 256, 313, 319, 337,
-                             345, 362, 364, 369, 370, 371, 372, 378, 379, 417, 420, 421, 426, 441});
-
-bool is_restartable(const user_regs_struct& registers) {
-  if (registers.cs == k32BitCodeSegment)
-    return std::ranges::count(kInterrupted32BitCalls, registers.orig_rax) > 0;
-  const bool is_tcdrain = registers.orig_rax == SYS_ioctl && registers.rsi == TCSBRK && registers.rdx != 0;
-  return is_tcdrain || can_end_at_wakeup(registers.orig_rax);
-}
+constexpr uint64_t k32BitCloseCall = 6;  // asm/unistd_32.h conflicts with sys/syscall.h.
 
 }  // namespace
 
@@ -112,24 +97,40 @@ std::optional<VectorRegisters> read_vector_registers(pid_t thread_id) {
   return words;
 }
 
-void restart_system_call(pid_t thread_id, const UserRegisters& registers) {
-  constexpr int64_t kRestartUnlessHandled = -514;  // -ERESTARTNOHAND
-  if (static_cast<int64_t>(registers.general.rax) == -EINTR && is_restartable(registers.general)) {
-    ptrace(PTRACE_POKEUSER, thread_id, offsetof(user_regs_struct, rax), kRestartUnlessHandled);
+std::optional<FinishedCall> find_finished_call(pid_t /*thread_id*/, const UserRegisters& registers) {
+  const user_regs_struct& values = registers.general;
+  const auto result = static_cast<int64_t>(values.rax);
+  if (static_cast<int64_t>(values.orig_rax) < 0) return std::nullopt;
+  if (values.cs != kLongModeCodeSegment) {
+    if (result != -EINTR || values.orig_rax == k32BitCloseCall) return std::nullopt;
+    return FinishedCall{{.number = UINT64_MAX}, result};
   }
+  // `syscall` stores its return address in rcx. They differ once the kernel has prepared a restart or a
+  // handler.
+  if (values.rip != values.rcx) return std::nullopt;
+  return FinishedCall{
+      {values.orig_rax, {values.rdi, values.rsi, values.rdx, values.r10, values.r8, values.r9}}, result};
 }
 
-std::optional<FinishedCall> find_finished_call(const UserRegisters& registers) {
-  if (registers.general.cs != kLongModeCodeSegment || static_cast<int64_t>(registers.general.orig_rax) < 0)
-    return std::nullopt;
-  // The kernel has prepared a restart, and the thread has stopped again before its return to user mode.
-  if (registers.general.rax == registers.general.orig_rax) return std::nullopt;
-  return FinishedCall{registers.general.orig_rax, static_cast<int64_t>(registers.general.rax)};
+void restart_system_call(pid_t thread_id, const UserRegisters& registers, const SystemCall& /*call*/,
+                         bool /*has_handled_signal*/) {
+  constexpr int64_t kRestartUnlessHandled = -514;  // -ERESTARTNOHAND
+  set_call_result(thread_id, registers, kRestartUnlessHandled);
 }
 
-void repeat_system_call(pid_t thread_id) {
-  constexpr int64_t kAlwaysRestart = -513;  // -ERESTARTNOINTR
-  ptrace(PTRACE_POKEUSER, thread_id, offsetof(user_regs_struct, rax), kAlwaysRestart);
+void set_next_call(pid_t thread_id, const UserRegisters& registers, const SystemCall& call) {
+  user_regs_struct values = registers.general;
+  values.rip -= kSystemCallCode.size();
+  values.rax = call.number;
+  std::tie(values.rdi, values.rsi, values.rdx, values.r10, values.r8, values.r9) =
+      std::tuple_cat(call.arguments);
+  ptrace(PTRACE_SETREGS, thread_id, nullptr, &values);
+}
+
+void set_call_result(pid_t thread_id, const UserRegisters& registers, int64_t result) {
+  user_regs_struct values = registers.general;
+  values.rax = result;
+  ptrace(PTRACE_SETREGS, thread_id, nullptr, &values);
 }
 
 void cancel_system_call(ucontext_t& context, int system_call) {

@@ -8,7 +8,6 @@
 
 #include "base/common/lru_cache.h"
 #include "provider/process/capture/code_layout.h"
-#include "provider/process/capture/stop_trigger.h"
 #include "provider/process/capture/user_mode_timer.h"
 #include "provider/python/discovery.h"
 
@@ -27,13 +26,10 @@ struct ThreadRecord {
   // woken thread runs, so SigBlk would offer a signal that the next call accepts.
   std::atomic<bool> uses_signal_wait = false;
   TimerSlot timer;
-  InterruptPolicy interrupts;
-  TransferHistory transfers;
-  ChildExitHistory child_exits;
-  // When a thread of the process was last seen in a call that SIGCHLD would end, and in a write. /proc shows
-  // no call while its thread is runnable.
-  std::atomic<TimePoint> endable_call_time = TimePoint();
-  std::atomic<TimePoint> blocked_write_time = TimePoint();
+  // Of `may_interrupt`: the last count of sleeps, and the CPU time when it was first seen.
+  std::atomic<uint64_t> sleep_count = UINT64_MAX;
+  std::atomic<Duration> awake_cpu_time;
+  std::atomic<uint64_t> stopped_run_count = 0;  // During the last stop with bystanders.
   // A thread that blocks the timer's signal could accept it through `sigwait` or a signalfd.
   std::atomic<uint64_t> ever_blocked_signals = 0;
   std::atomic<uint64_t> mask_observation_count = 0;
@@ -59,7 +55,6 @@ struct CaptureTarget {
   Result<std::vector<pid_t>> list_threads();
 
   const ProcessPointer process;
-  SocketMonitor socket_monitor;
   std::atomic<bool> was_main_thread_running = false;
   std::array<std::atomic<Duration>, 2> read_times{};  // Of a read's steps, by ThreadSelection. 0 if unknown.
 

@@ -19,6 +19,8 @@ constexpr int kMaxPauseCount = 1000;
 constexpr Duration kWakeupRetryTime = std::chrono::seconds(4);
 // One thread that keeps sleeping ends the round of a shared tracer again and again.
 constexpr Duration kSharedTracerTimeout = std::chrono::milliseconds(100);
+// A sleeping thread that has ended this many attempts is stopped when it next runs.
+constexpr int kMaxWakeupCount = 2;
 constexpr size_t kMaxConcurrentTracerCount = 32;
 // Bounds the memory of the copies.
 constexpr size_t kMaxConcurrentThreadCount = 64;
@@ -36,24 +38,20 @@ bool plan_better_snapshot(SnapshotTaker& taker, const StackCopy& copy, const unw
   if (copy.has_missed()) return true;
   if (taker.is_sample()) return copy.has_missed_red_zone() && (!stack.is_complete || has_inferred_callers());
   // A stop of a thread that is already stopped costs it nothing, and proves the callers.
-  const bool lacks_registers = !stack.is_complete || stack.has_inferred_link_register ||
-                               (taker.thread.state == 'T' && has_inferred_callers());
-  return lacks_registers && taker.can_get_all_registers() &&
-         !std::exchange(taker.options.needs_all_registers, true);
+  const bool lacks_registers =
+      !stack.is_complete || stack.has_inferred_link_register || has_inferred_callers();
+  return lacks_registers && !taker.user_registers && taker.thread.state == 'T' &&
+         !std::exchange(taker.options.traces_stopped_thread, true);
 }
 
-// A process that keeps faulting is unwound during a stop, unless that would take an interrupt. The timer may
-// never stop a thread that sleeps often, which shows in a change from the previous `sleep_count`.
+// A process that keeps faulting is unwound during a stop. The timer may never stop a thread that sleeps
+// often, which shows in a change from the previous `sleep_count`.
 void plan_stop(SnapshotTaker& taker, const Process& process, std::optional<uint64_t>& sleep_count,
                int code_change_count) {
-  const bool stops_sleeping_thread = code_change_count >= kMaxCodeChangeCountWithoutStop;
-  taker.options.needs_all_registers |= stops_sleeping_thread && taker.can_get_all_registers();
-  if (!taker.is_sample()) return;
-  const auto thread = read_thread_status(process, taker.snapshot.thread_id);
-  taker.options.needs_stop =
-      thread &&
-      (std::exchange(sleep_count, thread->sleep_count) == thread->sleep_count || stops_sleeping_thread) &&
-      choose_ignored_signal(*thread) != 0 && !taker.record->uses_signal_wait;
+  const auto thread = read_thread_status(process, taker.snapshot.thread_id).value_or(ThreadStatus());
+  const bool has_slept = std::exchange(sleep_count, thread.sleep_count) != thread.sleep_count;
+  taker.options.awaits_wakeup = has_slept && code_change_count >= kMaxCodeChangeCountWithoutStop;
+  if (taker.is_sample()) taker.options.needs_stop = !has_slept || taker.options.awaits_wakeup;
 }
 
 StepTask<Status> capture_thread(AddressSpace& address_space, size_t index, SnapshotTaker& taker,
@@ -105,7 +103,6 @@ StepTask<Status> capture_thread(AddressSpace& address_space, size_t index, Snaps
 StepTask<Status> visit_threads(AddressSpace& address_space, ThreadSelection selection,
                                const SnapshotHook& hook, CaptureOptions options, ThreadVisitor visit) {
   CaptureTarget& target = address_space.get_target();
-  options.needs_all_registers |= options.thread_id.has_value();
   const auto thread_ids = selection == ThreadSelection::kAll && !options.thread_id
                               ? target.list_threads()
                               : std::vector(1, options.thread_id.value_or(target.process->get_pid()));
@@ -150,6 +147,7 @@ Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid
     return takers.size();
   };
   const TimePoint retry_end_time = Clock::now() + kWakeupRetryTime;
+  std::map<const SnapshotTaker*, int> wakeup_counts;
   int pause_count = 0;
   for (int attempt = 0; attempt == 0 || Clock::now() < deadline; ++attempt) {
     if ((Clock::now() < retry_end_time ? pause_count : attempt) >= kMaxPauseCount) break;
@@ -161,8 +159,8 @@ Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid
     const auto pause_thread = [&](size_t index) -> StepTask<Status> {
       SnapshotTaker& taker = std::next(takers.begin(), static_cast<ptrdiff_t>(index))->second;
       taker.options = {.needs_stop = true,
-                       .needs_all_registers = attempt > 1,
-                       .outlasts_short_sleeps = attempt > 0,
+                       .awaits_wakeup = wakeup_counts[&taker] >= kMaxWakeupCount,
+                       .has_concurrent_stops = attempt > 0 && count > 1,
                        .deadline = attempt_deadline};
       auto task = taker.take_snapshot();
       while (const NextStep time = task.advance()) co_yield *time;
@@ -172,7 +170,12 @@ Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid
     Status status = run_concurrently(count, attempt == 0 ? SIZE_MAX : kMaxConcurrentTracerCount, pause_thread)
                         .take_result();
     const bool is_consistent = status && add_threads() == count && read();
-    const bool is_paused = status && std::ranges::all_of(paused, &SnapshotTaker::is_still_paused);
+    bool is_paused = status.has_value();
+    for (SnapshotTaker* taker : paused) {
+      const bool has_run = !taker->is_still_paused();
+      is_paused &= !has_run;
+      wakeup_counts[taker] += has_run ? 1 : 0;
+    }
     pause_count += is_paused ? 1 : 0;
     for (SnapshotTaker* taker : paused) taker->advance_release();
     for (SnapshotTaker* taker : paused) run_steps([&] { return taker->advance_release(); });
@@ -184,7 +187,7 @@ Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid
 
 Result<std::string> read_registers(CaptureTarget& target, TimePoint deadline) {
   const pid_t thread_id = target.process->get_pid();
-  SnapshotTaker taker(target, thread_id, {.needs_all_registers = true, .deadline = deadline});
+  SnapshotTaker taker(target, thread_id, {.traces_stopped_thread = true, .deadline = deadline});
   const Status status = taker.take_snapshot().take_result();
   run_steps([&] { return taker.advance_release(); });
   if (!status) return forward_error(status);
@@ -193,8 +196,9 @@ Result<std::string> read_registers(CaptureTarget& target, TimePoint deadline) {
                       target.process->read_thread_file(thread_id, "wchan").value_or("the kernel"));
   }
   const BlockedContext context = taker.snapshot.blocked_context.value_or(BlockedContext());
-  const auto registers = taker.user_registers ? arch::name_registers(*taker.user_registers)
-                                              : arch::name_registers(context.registers, context.system_call);
+  const auto registers = taker.user_registers
+                             ? arch::name_registers(*taker.user_registers)
+                             : arch::name_registers(taker.snapshot.registers, context.system_call);
   std::string text;
   for (const auto& [name, value] : registers) text += fmt::format("{}: {:#018x}\n", name, value);
   return text;

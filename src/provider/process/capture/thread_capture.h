@@ -36,7 +36,7 @@ CaptureResult capture_threads(AddressSpace& address_space, ThreadSelection selec
 Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid_t>()> list_threads,
                         absl::FunctionRef<bool()> read, TimePoint deadline);
 
-// The content of `registers`. Has only those that /proc shows if a stop would change the system call.
+// The content of `registers`. A sleeping thread has only those that /proc shows.
 Result<std::string> read_registers(CaptureTarget& target, TimePoint deadline);
 
 }  // namespace tgfs::process

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "provider/arch/system_calls.h"
-#include "provider/process/capture/stop_hazards.h"
 #include "provider/process/capture/trace_refusal.h"
 #include "provider/process/stop_state.h"
 
@@ -33,16 +31,37 @@ constexpr Duration kMaxPause = 500ms;
 // A thread that gets the caller's CPU gives its sample within this time, unless the caller preempts it.
 constexpr Duration kSampleDelay = 150us;
 constexpr Duration kSamplePollInterval = 60us;
-constexpr Duration kMaxYoungChildDelay = 150ms;
-// A call that was seen within this time may still be in progress.
-constexpr Duration kCallMemoryTime = 2s;
+// A thread whose timer has not fired in this much CPU time is interrupted.
+constexpr Duration kMaxKernelCpuTime = 50ms;
+// A thread in a blocking transfer sleeps more often.
+constexpr Duration kMinCpuTimeWithoutSleep = 3ms;
 // How often a running thread's signal mask is read before the timer first sends it a signal.
 constexpr uint64_t kMinMaskObservationCount = 16;
+
+// Returns all threads if this one is known to get signals that it ignores. A signal for a process is
+// addressed to its main thread, and SIGCHLD to the thread that has forked.
+std::vector<pid_t> list_bystanders(const Process& process, pid_t thread_id, const ThreadStatus& status) {
+  // Shells and `nohup` make each background job ignore the first six. The kernel sends the others to one
+  // thread.
+  constexpr uint64_t kUnsentSignals =
+      get_signal_bit(SIGHUP) | get_signal_bit(SIGINT) | get_signal_bit(SIGQUIT) | get_signal_bit(SIGTSTP) |
+      get_signal_bit(SIGTTIN) | get_signal_bit(SIGTTOU) | get_signal_bit(SIGPIPE) | get_signal_bit(SIGXFSZ);
+  if (status.state == 'T') return {};
+  // Linux sends no SIGCHLD after SIG_IGN, and queues a handled or blocked one without a tracer too.
+  const uint64_t changed_signals = status.ignored_signals | status.caught_signals | status.blocked_signals;
+  const bool gets_signals =
+      (thread_id == process.get_pid() && (status.ignored_signals & ~kUnsentSignals) != 0) ||
+      ((changed_signals & get_signal_bit(SIGCHLD)) == 0 &&
+       (process.read_stat().value_or(ProcessStat()).child_page_fault_count != 0 ||
+        process.read_thread_file(thread_id, "children") != ""));
+  return gets_signals ? process.list_threads().value_or(std::vector<pid_t>()) : std::vector<pid_t>();
+}
 
 }  // namespace
 
 StepTask<Status> SnapshotTaker::take_snapshot() {
   start_time_ = Clock::now();
+  first_cpu_time_.reset();
   options.deadline = std::min(options.deadline, start_time_ + kSnapshotTimeout);
   for (size_t refusal_count = 0;;) {
     while (const NextStep time = advance_release()) co_yield *time;
@@ -63,7 +82,7 @@ StepTask<Status> SnapshotTaker::take_snapshot() {
       timer_.reset();
     } else if (stop_) {
       // The caller's other tasks join the same tracer.
-      if (!options.outlasts_short_sleeps) co_yield kImmediately;
+      if (!std::exchange(options.awaits_wakeup, false)) co_yield kImmediately;
       while (stop_->poll_state() == ThreadStop::State::kWaiting && Clock::now() < attempt_deadline)
         co_yield stop_->get_next_poll_time();
       is_complete = copy_stopped_thread();
@@ -78,22 +97,7 @@ StepTask<Status> SnapshotTaker::take_snapshot() {
       co_return tl::unexpected(explain_trace_error(process_, thread_id_, is_complete.error()));
     if (now >= options.deadline) {
       stop_.reset();
-      if (expects_child_exit_) {
-        co_return make_error(ETIMEDOUT,
-                             "children of the process keep exiting, and one's SIGCHLD during a stop of the "
-                             "thread would end a system call: stop the process first");
-      }
-      if (may_be_in_transfer_) {
-        co_return make_error(
-            ETIMEDOUT, "the thread may be in a transfer, which an interrupt would shorten, and {}",
-            record->timer.is_refused()
-                ? "perf events are refused: set kernel.perf_event_paranoid to 2, or stop the process first"
-                : "it blocks the timer's signals: stop the process first");
-      }
-      co_return make_error(
-          ETIMEDOUT,
-          "the thread stayed in the kernel or had no CPU until the deadline, and a stop could "
-          "have shortened its system call");
+      co_return make_error(ETIMEDOUT, "the thread stayed in the kernel or had no CPU until the deadline");
     }
     retry_time_ = std::max(
         retry_time_, now + (is_refusal_final ? 1ms : std::min((now - start_time_) / 8, kMaxRetryDelay)));
@@ -116,13 +120,6 @@ NextStep SnapshotTaker::advance_release() {
   return std::nullopt;
 }
 
-bool SnapshotTaker::can_get_all_registers() const {
-  const std::optional<BlockedContext>& context = snapshot.blocked_context;
-  return !user_registers && context &&
-         (thread.state == 'T' || (thread.state == 'S' && context->system_call &&
-                                  arch::is_exactly_resumable(*context->system_call, context->registers)));
-}
-
 bool SnapshotTaker::is_still_paused() {
   if (user_registers) return stop_ && stop_->poll_state() == ThreadStop::State::kStopped;
   // Reading the context waits until the thread is off its CPU, so any run since has changed the counts.
@@ -134,16 +131,12 @@ bool SnapshotTaker::is_still_paused() {
 
 // May leave a sample pending in `timer_`, or a stop in `stop_`.
 Result<bool> SnapshotTaker::start_attempt() {
-  const bool is_first_attempt = std::exchange(snapshot, {thread_id_}).thread_id == 0;
+  snapshot = {thread_id_};
   user_registers.reset();
   thread.state = 'R';
+  const bool uses_timer = !stays_in_kernel();
   // Arming the timer is harmless in any state, so a thread that was running needs no check first.
-  if (record->was_sampled && request_sample()) return false;
-  if (is_first_attempt && record->timer.is_refused() && !record->child_exits.was_recently_active() &&
-      record->interrupts.has_only_computed(process_, thread_id_) &&
-      !record->transfers.has_transferred_without_sleep(process_, thread_id_) &&
-      !record->transfers.is_waiting())
-    return start_stop(0);
+  if (uses_timer && record->was_sampled && request_sample()) return false;
   const auto status = read_thread_status(process_, thread_id_);
   if (!status) return forward_error(status);
   if (status->has_exited()) return make_error(ESRCH, "the main thread exited (zombie)");
@@ -153,19 +146,19 @@ Result<bool> SnapshotTaker::start_attempt() {
   const Duration polling_time = wakes_often ? kSleepPollingTime : Duration();
   std::optional<BlockedContext>& context = snapshot.blocked_context;
   if (thread.state != 'R' || wakes_often) context = read_blocked_context(process_, thread_id_, polling_time);
-  if (thread.state == 'R' && context && options.outlasts_short_sleeps) thread.state = 'S';
-  if (thread.state == 'R' && !context && request_sample()) return false;
-  if (thread.tracer_id != 0 && !is_debugger(thread.tracer_id)) return false;
-  if (thread.tracer_id != 0) return make_error(EPERM, "the thread has a tracer");
+  if (thread.state == 'R' && !context && uses_timer && request_sample()) return false;
+  if (thread.tracer_id != 0 && is_debugger(thread.tracer_id))
+    return make_error(EPERM, "the thread has a tracer");
+  // Another read's tracer holds the thread for a moment, or until it has completed a call.
+  const bool is_traced = thread.tracer_id != 0;
+  if (is_traced && (!context || thread.state == 't')) return false;
   if (context) {
     if (context->system_call == SYS_rt_sigtimedwait) record->uses_signal_wait = true;
-    record->transfers.record_blocked_call(*context);
     if (Status checked = check_not_waiting_for_mount(process_, context); !checked)
       return forward_error(checked);
-    // A caller without a stack needs the thread to stay paused, and this sleep may be too short.
-    options.needs_all_registers |= stack_ == nullptr && has_slept;
-    const std::optional<bool> should_stop = should_stop_sleeping_thread(has_slept);
-    if (should_stop != true) return should_stop.has_value() && copy_sleeping_thread(polling_time);
+    const bool is_traceable = thread.state == 'T' ? options.traces_stopped_thread || options.keeps_registers
+                                                  : options.awaits_wakeup;
+    if (is_traced || !is_traceable) return copy_sleeping_thread(polling_time);
   } else if (thread.state != 'R') {
     return process_.read_thread_file(thread_id_, "syscall").map([](auto&& /*text*/) { return false; });
   }
@@ -174,58 +167,24 @@ Result<bool> SnapshotTaker::start_attempt() {
     if (context) return copy_sleeping_thread(polling_time);
     return make_error(EBUSY, "the process is a tgfs daemon, which is never stopped");
   }
-  return thread.state == 'T' ? start_stop(0) : request_stop(has_slept);
+  return thread.state == 'T' || options.forbids_stop ? start_stop(0) : request_stop(has_slept, uses_timer);
 }
 
-std::optional<bool> SnapshotTaker::should_stop_sleeping_thread(bool has_slept) {
-  if (!options.needs_all_registers || !can_get_all_registers()) return false;
-  if (thread.state == 'T' || options.forbids_stop) return true;
-  if (!can_interrupt_sleep(process_, thread_id_, thread, *snapshot.blocked_context)) return false;
-  const TimePoint interrupt_time =
-      std::max(update_interrupt_time(thread_id_, thread), find_child_safe_time());
-  const TimePoint now = Clock::now();
-  if (interrupt_time <= now) return true;
-  if (has_slept || interrupt_time > std::min(start_time_ + 2 * TransferHistory::kObservationTime,
-                                             now + (options.deadline - now) / 2))
-    return false;
-  retry_time_ = now + 1ms;
-  return std::nullopt;
+bool SnapshotTaker::stays_in_kernel() {
+  if (!arch::kCanAlwaysCompleteCalls || attempt_time - start_time_ < kMaxKernelCpuTime) return false;
+  const Duration cpu_time = read_thread_cpu_time(process_, thread_id_);
+  if (!first_cpu_time_) first_cpu_time_ = cpu_time;
+  return cpu_time - *first_cpu_time_ >= kMaxKernelCpuTime;
 }
 
-TimePoint SnapshotTaker::update_interrupt_time(pid_t thread_id, const ThreadStatus& status) {
-  return (thread_id == thread_id_ ? record : target_.get_thread_record(thread_id))
-      ->transfers.update_interrupt_time(process_, thread_id, status,
-                                        record->timer.is_refused() ? &target_.socket_monitor : nullptr);
-}
-
-TimePoint SnapshotTaker::find_child_safe_time() {
-  constexpr uint64_t kSignal = get_signal_bit(SIGCHLD);
-  // Linux sends no SIGCHLD after SIG_IGN, and queues a handled or blocked one without a tracer too.
-  if (((thread.ignored_signals | thread.caught_signals | thread.blocked_signals) & kSignal) != 0) return {};
-  const auto makes_transfers = [&](pid_t thread_id, const ThreadStatus& status) {
-    return update_interrupt_time(thread_id, status) > Clock::now();
-  };
-  // A thread that runs one command after another always has a young child. The read must not fail for that,
-  // unless a write is at stake: any other call only gets EINTR.
-  const auto awaits_young_children = [&] {
-    if (has_blocked_write(process_)) record->blocked_write_time = Clock::now();
-    return Clock::now() <
-           std::max(start_time_ + kMaxYoungChildDelay, record->blocked_write_time.load() + kCallMemoryTime);
-  };
-  const TimePoint quiet_time = record->child_exits.update_quiet_time(
-      process_, [&] { return makes_transfers(thread_id_, thread); }, awaits_young_children);
-  if (quiet_time <= Clock::now()) return {};
-  const auto is_affected = [&](pid_t thread_id) {
-    const auto status = read_thread_status(process_, thread_id);
-    if (!status || (status->blocked_signals & kSignal) != 0) return false;
-    if (would_end_call(process_, thread_id, *status, kSignal)) record->endable_call_time = Clock::now();
-    const bool is_unobserved =
-        thread_id != thread_id_ && status->state == 'R' && Clock::now() < start_time_ + kMaxYoungChildDelay;
-    return Clock::now() < record->endable_call_time.load() + kCallMemoryTime || is_unobserved ||
-           makes_transfers(thread_id, *status);
-  };
-  const auto thread_ids = process_.list_threads().value_or(std::vector<pid_t>());
-  return std::ranges::any_of(thread_ids, is_affected) ? quiet_time : TimePoint();
+bool SnapshotTaker::may_interrupt() {
+  if (arch::kCanAlwaysCompleteCalls || snapshot.blocked_context) return true;
+  const Duration cpu_time = read_thread_cpu_time(process_, thread_id_);
+  if (record->sleep_count.exchange(thread.sleep_count) != thread.sleep_count)
+    record->awake_cpu_time = cpu_time;
+  const bool is_computing = cpu_time - record->awake_cpu_time.load() >= kMinCpuTimeWithoutSleep;
+  if (is_computing) ++record->sleep_count;  // The kernel counts the stop.
+  return is_computing;
 }
 
 bool SnapshotTaker::has_observed_signal_mask() {
@@ -235,17 +194,15 @@ bool SnapshotTaker::has_observed_signal_mask() {
   mask_timer_.reset();
   if (++record->mask_observation_count >= kMinMaskObservationCount)
     return false;  // Reads the mask once more.
-  mask_timer_ = record->timer.take_timer(process_, thread_id_).value_or(nullptr);
+  mask_timer_ = record->timer.take_timer(process_, thread_id_, TimerUse::kSignal).value_or(nullptr);
   if (mask_timer_ && !(mask_timer_->can_sample() && mask_timer_->arm(0))) mask_timer_.reset();
   return false;
 }
 
 // Returns false if the thread needs a stop.
 bool SnapshotTaker::request_sample() {
-  if (options.needs_stop || options.needs_all_registers || options.keeps_registers ||
-      (hook_ != nullptr && *hook_))
-    return false;
-  timer_ = record->timer.take_timer(process_, thread_id_).value_or(nullptr);
+  if (options.needs_stop || options.keeps_registers || (hook_ != nullptr && *hook_)) return false;
+  timer_ = record->timer.take_timer(process_, thread_id_, TimerUse::kSample).value_or(nullptr);
   if (timer_ && !(timer_->can_sample() && timer_->arm(0))) timer_.reset();
   return timer_ != nullptr;
 }
@@ -255,7 +212,7 @@ bool SnapshotTaker::copy_sample() {
   if (!sample) return false;
   snapshot.registers = sample->registers;
   record->sampled_cpu = sample->cpu;
-  stack_->copy_sample(std::move(*sample));
+  if (stack_ != nullptr) stack_->copy_sample(std::move(*sample));
   return true;
 }
 
@@ -271,46 +228,51 @@ bool SnapshotTaker::copy_sleeping_thread(Duration polling_time) {
          is_in_same_call();
 }
 
-Result<bool> SnapshotTaker::request_stop(bool has_slept) {
+Result<bool> SnapshotTaker::request_stop(bool has_slept, bool uses_timer) {
   // Only glibc blocks signal 32, such as during pthread_create, and it accepts no signal meanwhile.
   if ((thread.blocked_signals & get_signal_bit(32)) == 0)
     record->ever_blocked_signals |= thread.blocked_signals;
-  thread.blocked_signals |= record->ever_blocked_signals;
-  const int signal_number = record->uses_signal_wait ? 0 : choose_ignored_signal(thread);
+  ThreadStatus cautious_status = thread;
+  cautious_status.blocked_signals |= record->ever_blocked_signals;
+  const int signal_number = choose_ignored_signal(cautious_status);
+  if (!uses_timer || signal_number == 0 || record->uses_signal_wait || record->timer.is_refused())
+    return may_interrupt() ? start_stop(0) : false;
   // A sleep proves a run too, and the timer rarely fires in a thread that runs only briefly.
-  if (has_slept && options.outlasts_short_sleeps) mask_timer_.reset();
-  if (signal_number != 0 && !snapshot.blocked_context && !options.forbids_stop &&
-      !record->timer.is_refused() && !has_observed_signal_mask()) {
+  if (has_slept || snapshot.blocked_context) mask_timer_.reset();
+  if (!has_observed_signal_mask() && !record->timer.is_refused()) {
     retry_time_ = Clock::now() + kSamplePollInterval;
     return false;
   }
-  mask_timer_.reset();
-  expects_child_exit_ =
-      !snapshot.blocked_context && !options.forbids_stop && find_child_safe_time() > Clock::now();
-  if (expects_child_exit_) {
-    retry_time_ = Clock::now() + 1ms;
-    return false;
-  }
-  auto timer = signal_number != 0 ? record->timer.take_timer(process_, thread_id_) : nullptr;
+  auto timer = record->timer.take_timer(process_, thread_id_, TimerUse::kSignal);
   if (!timer) return forward_error(timer);
   timer_ = std::move(*timer);
-  if (timer_ || snapshot.blocked_context || options.forbids_stop) return start_stop(signal_number);
-  may_be_in_transfer_ = update_interrupt_time(thread_id_, thread) > Clock::now();
-  if (record->interrupts.allows_interrupt(process_, thread_id_, thread, std::exchange(was_running_, true)) &&
-      !may_be_in_transfer_)
-    return start_stop(signal_number);
-  // Unless the thread sleeps, only a scheduler tick changes the decision.
-  if (!has_slept) retry_time_ = Clock::now() + 1ms;
-  return false;
+  return timer_ ? start_stop(signal_number) : false;
 }
 
 Result<bool> SnapshotTaker::start_stop(int signal_number) {
-  auto timer = std::move(timer_);
   if (options.forbids_stop) return make_error(ECANCELED, "the thread needs a stop");
-  stop_.emplace(StopRequest{process_.shared_from_this(), thread_id_, std::move(timer), signal_number,
-                            snapshot.blocked_context, options.keeps_registers,
-                            std::clamp(2 * (attempt_time - creation_time_), kFirstPause, kMaxPause),
-                            options.outlasts_short_sleeps});
+  mask_timer_.reset();
+  auto timer = std::move(timer_);
+  auto bystander_ids =
+      options.has_concurrent_stops ? std::vector<pid_t>() : list_bystanders(process_, thread_id_, thread);
+  has_bystanders_ = !bystander_ids.empty();
+  // Until it has left its last stop, the thread would take a signal that has woken a bystander.
+  if (const uint64_t run_count = has_bystanders_ ? record->stopped_run_count.load() : 0;
+      run_count != 0 && run_count == read_scheduler_counters(process_, thread_id_).run_count) {
+    retry_time_ = Clock::now() + kMaxRetryDelay;
+    return false;
+  }
+  const Duration max_pause = std::clamp(2 * (attempt_time - creation_time_), kFirstPause, kMaxPause);
+  stop_.emplace(StopRequest{
+      .process = process_.shared_from_this(),
+      .thread_id = thread_id_,
+      .timer = std::move(timer),
+      .signal_number = signal_number,
+      .bystander_ids = std::move(bystander_ids),
+      .needs_vector_registers = options.keeps_registers,
+      .max_pause = max_pause,
+      // The exit of a child that was just forked could coincide with that of a tracer that gives up.
+      .max_sleep = options.awaits_wakeup || has_bystanders_ ? max_pause / 4 : Duration()});
   return false;
 }
 
@@ -324,15 +286,16 @@ Result<bool> SnapshotTaker::copy_stopped_thread() {
     return make_error(result.error_code, "PTRACE_SEIZE: {}", get_error_name(result.error_code));
   if (state != ThreadStop::State::kStopped) return false;
   user_registers = result.registers;
-  if (result.was_in_user_mode) snapshot.blocked_context.reset();
+  if (!result.is_group_stop) snapshot.blocked_context.reset();
   snapshot = {thread_id_, arch::convert_registers(result.registers), result.registers.thread_pointer,
               snapshot.blocked_context};
   if (const auto& words = result.vector_registers)
     snapshot.vector_registers.assign(words->begin(), words->end());
-  if (!result.was_in_user_mode && !snapshot.blocked_context) record->interrupts.record_stop();
-  record->transfers.record_stop(snapshot.blocked_context.has_value());
+  const uint64_t run_count = has_bystanders_ ? read_scheduler_counters(process_, thread_id_).run_count : 0;
   copy_thread_memory();
-  return is_still_paused();
+  if (!is_still_paused()) return false;
+  record->stopped_run_count = run_count;
+  return true;
 }
 
 void SnapshotTaker::copy_thread_memory() {

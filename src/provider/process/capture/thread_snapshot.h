@@ -13,7 +13,7 @@ namespace tgfs::process {
 // A thread at one instant.
 struct ThreadSnapshot {
   pid_t thread_id = 0;
-  unwind::Registers registers;  // Only those of `blocked_context` for a sleeping thread that was not stopped.
+  unwind::Registers registers;                    // Only those of `blocked_context` for a sleeping thread.
   std::optional<uint64_t> thread_pointer;         // Known only if the thread was stopped.
   std::optional<BlockedContext> blocked_context;  // Empty if the thread was running.
   std::vector<uint64_t> vector_registers;         // Only with CaptureOptions::keeps_registers, if stopped.
@@ -25,27 +25,28 @@ struct ThreadSnapshot {
 using SnapshotHook = std::function<void(const ThreadSnapshot&)>;
 
 struct CaptureOptions {
-  // Captures only this thread, whatever the selection. Implies `needs_all_registers`.
-  std::optional<pid_t> thread_id;
-  bool keeps_registers = false;  // Those of each frame, and the vector registers.
-  // Stops a running thread, instead of taking a sample. Implied by a hook, and by the options for registers.
+  std::optional<pid_t> thread_id;  // Captures only this thread, whatever the selection.
+  bool keeps_registers = false;    // Those of each frame, and the vector registers.
+  // Stops a running thread, instead of taking a sample. Implied by a hook, and by `keeps_registers`.
   bool needs_stop = false;
-  // Also stops a thread that sleeps in a call which the kernel resumes exactly.
-  bool needs_all_registers = false;
-  bool forbids_stop = false;           // Fails with ECANCELED instead.
-  bool defers_release = false;         // Stopped threads may resume just after the capture has finished.
-  bool outlasts_short_sleeps = false;  // See StopRequest. Such a stop shares no tracer.
+  // Traces a thread that a signal has stopped, for its registers. Implied by `keeps_registers`.
+  bool traces_stopped_thread = false;
+  // Waits briefly for a sleeping thread to run, and stops it then. Such a stop shares no tracer.
+  bool awaits_wakeup = false;
+  bool has_concurrent_stops = false;  // Other tracers need the process's other threads meanwhile.
+  bool forbids_stop = false;          // Fails with ECANCELED instead.
+  bool defers_release = false;        // Stopped threads may resume just after the capture has finished.
   TimePoint deadline = kNever;
 };
 
-// Has three sources: the memory of a sleeping thread, a sample from a UserModeTimer, and a ptrace stop.
+// Has three sources: the memory of a sleeping thread, a sample from a UserModeTimer, and a ptrace stop. Never
+// wakes a sleeping thread.
 class SnapshotTaker {
  public:
   SnapshotTaker(CaptureTarget& target, pid_t thread_id, const CaptureOptions& initial_options,
                 StackCopy* stack = nullptr, const SnapshotHook* hook = nullptr)
       : options(initial_options),
         record(target.get_thread_record(thread_id)),
-        target_(target),
         process_(*target.process),
         thread_id_(thread_id),
         stack_(stack),
@@ -56,8 +57,6 @@ class SnapshotTaker {
   // Resumes a thread that a snapshot has stopped, as does the destructor. Finishes once it has no tracer.
   NextStep advance_release();
 
-  // Whether `needs_all_registers` would give more registers than the last snapshot has.
-  bool can_get_all_registers() const;
   // Whether the thread has not run since the last snapshot.
   bool is_still_paused();
   bool is_sample() const { return !user_registers && !snapshot.blocked_context; }
@@ -75,23 +74,20 @@ class SnapshotTaker {
   // These return whether the snapshot is complete.
   Result<bool> start_attempt();
   bool copy_sleeping_thread(Duration polling_time);
-  Result<bool> request_stop(bool has_slept);
+  Result<bool> request_stop(bool has_slept, bool uses_timer);
   Result<bool> start_stop(int signal_number);
   Result<bool> copy_stopped_thread();
   bool copy_sample();
 
-  // Returns nothing if the sleeping thread must be observed for longer.
-  std::optional<bool> should_stop_sleeping_thread(bool has_slept);
-  // As TransferHistory::update_interrupt_time, for any thread of the process.
-  TimePoint update_interrupt_time(pid_t thread_id, const ThreadStatus& status);
-  // Returns the time from which the exit of a child during a stop is not expected to end a system call.
-  TimePoint find_child_safe_time();
+  // Whether the thread keeps using CPU time without a sample or a stop by its timer.
+  bool stays_in_kernel();
+  // False if the running thread is probably in a call that the tracer may be unable to complete.
+  bool may_interrupt();
   // Whether the thread's signal mask was read often enough, with a run of the thread between any two reads.
   bool has_observed_signal_mask();
   bool request_sample();
   void copy_thread_memory();
 
-  CaptureTarget& target_;
   const Process& process_;
   const pid_t thread_id_;
   StackCopy* const stack_;
@@ -99,9 +95,8 @@ class SnapshotTaker {
   const TimePoint creation_time_ = Clock::now();
   TimePoint start_time_;  // Of the first attempt at this snapshot.
   TimePoint retry_time_;
-  bool was_running_ = false;
-  bool may_be_in_transfer_ = false;  // That has prevented an interrupt.
-  bool expects_child_exit_ = false;  // That has prevented a stop.
+  std::optional<Duration> first_cpu_time_;  // Of stays_in_kernel.
+  bool has_bystanders_ = false;             // Of `stop_`.
   std::unique_ptr<UserModeTimer> timer_;
   std::unique_ptr<UserModeTimer> mask_timer_;  // Sends no signal. Fires once the thread has run.
   std::optional<ThreadStop> stop_;

@@ -3,6 +3,7 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <csignal>
 
 #include "provider/arch/system_calls.h"
 
@@ -36,6 +37,7 @@ std::optional<ThreadStatus> parse_thread_status(std::string_view text) {
   status.tracer_id = static_cast<pid_t>(parse_leading_number(take_field("\nTracerPid:\t")));
   status.thread_count = parse_leading_number(take_field("\nThreads:\t"));
   status.pending_signals = parse_leading_number(take_field("\nSigPnd:\t"), 16);
+  status.shared_pending_signals = parse_leading_number(take_field("\nShdPnd:\t"), 16);
   status.blocked_signals = parse_leading_number(take_field("\nSigBlk:\t"), 16);
   status.ignored_signals = parse_leading_number(take_field("\nSigIgn:\t"), 16);
   status.caught_signals = parse_leading_number(take_field("\nSigCgt:\t"), 16);
@@ -45,6 +47,12 @@ std::optional<ThreadStatus> parse_thread_status(std::string_view text) {
 }
 
 }  // namespace
+
+uint64_t ThreadStatus::get_discarded_signals() const {
+  constexpr uint64_t kIgnoredByDefault =
+      get_signal_bit(SIGCHLD) | get_signal_bit(SIGCONT) | get_signal_bit(SIGURG) | get_signal_bit(SIGWINCH);
+  return ignored_signals | (kIgnoredByDefault & ~caught_signals);
+}
 
 std::string read_mount_type(const Process& process, uint64_t mount_id) {
   constexpr std::string_view kSeparator = " - ";
@@ -66,9 +74,11 @@ Result<ThreadStatus> read_thread_status(const Process& process, pid_t thread_id)
   return make_exited_error();
 }
 
-std::optional<ThreadStatus> try_read_thread_status(const Process& process, pid_t thread_id) {
+std::optional<ThreadStatus> read_tracee_status(pid_t thread_id) {
   std::array<char, size_t{32} << 10U> buffer;  // The file lists all groups of its user.
-  return parse_thread_status(process.read_thread_file(thread_id, ThreadFile::kStatus, buffer));
+  const ssize_t size =
+      PolledFile().read_prefix(format_short_path("/proc/{}/status", thread_id).data(), AT_FDCWD, buffer);
+  return parse_thread_status({buffer.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))});
 }
 
 std::string find_memory_directory(const Process& process) {

@@ -14,7 +14,8 @@ struct ThreadStatus {
   uint64_t thread_count = 0;  // Of the process.
   uint64_t sleep_count = 0;
   uint64_t preemption_count = 0;
-  uint64_t pending_signals = 0;
+  uint64_t pending_signals = 0;         // For this thread.
+  uint64_t shared_pending_signals = 0;  // For any thread of the process.
   uint64_t blocked_signals = 0;
   uint64_t ignored_signals = 0;
   uint64_t caught_signals = 0;
@@ -22,11 +23,15 @@ struct ThreadStatus {
 
   bool operator==(const ThreadStatus&) const = default;
   bool has_exited() const { return state == 'Z' || state == 'X'; }
+  // The signals without an effect, whether by SIG_IGN or by default. Linux queues them only for a traced
+  // thread.
+  uint64_t get_discarded_signals() const;
 };
 
 Result<ThreadStatus> read_thread_status(const Process& process, pid_t thread_id);
-// Takes no mutex and allocates no memory. Nor do read_blocked_context and is_in_context.
-std::optional<ThreadStatus> try_read_thread_status(const Process& process, pid_t thread_id);
+// For a tracer, which pins the IDs of its threads. Takes no mutex and allocates no memory. Nor do
+// read_blocked_context and is_in_context.
+std::optional<ThreadStatus> read_tracee_status(pid_t thread_id);
 
 // Returns the prefix of the process's files that describe its memory: an empty string, or `task/TID/` once
 // the main thread has exited.

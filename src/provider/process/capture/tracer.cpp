@@ -3,20 +3,19 @@
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <sys/syscall.h>
-#include <sys/time.h>
 #include <sys/wait.h>
 
 #include <algorithm>
 #include <atomic>
 #include <csignal>
 #include <deque>
+#include <map>
 #include <mutex>
 
 #include "base/common/event_count.h"
 #include "base/common/polling_round.h"
 #include "base/common/thread_pool.h"
-#include "provider/arch/system_calls.h"
-#include "provider/process/capture/stop_hazards.h"
+#include "provider/process/capture/call_completion.h"
 #include "provider/process/helper_process.h"
 #include "provider/process/stop_state.h"
 
@@ -37,15 +36,19 @@ constexpr Duration kFirstCheckDelay = 150us;
 constexpr Duration kStopTimeout = 5s;
 // For a thread whose signal is no longer pending. It is about to stop, unless it has accepted the signal.
 constexpr Duration kDeliveryTimeout = 500ms;
-constexpr Duration kMaxShortSleep = 2ms;
+// For a thread that a signal has woken to get a CPU.
+constexpr Duration kMaxDiversionDelay = 20ms;
+constexpr Duration kMaxCheckInterval = 500us;
 constexpr std::chrono::nanoseconds kPollInterval = 5ms;
-// The tracer shares a HelperMutex with the node server, so it blocks if that is paused while it holds it.
-constexpr timeval kStallCheckInterval{.tv_usec = 200'000};
+// Of a tracer that only completes calls. It also wakes at each stop of a thread.
+constexpr Duration kMinCompletionCheckInterval = 10ms;
+constexpr Duration kMaxCompletionCheckInterval = 500ms;
+constexpr int kParentDeathSignal = SIGPWR;
 
 ThreadPool& get_tracers() {
-  // There is one job for each round.
-  static ThreadPool tracers({.burst_thread_count = SIZE_MAX, .max_thread_count = SIZE_MAX});
-  return tracers;
+  // There is one job for each round. The exit of this process does not wait for it.
+  static auto* const tracers = new ThreadPool({.burst_thread_count = SIZE_MAX, .max_thread_count = SIZE_MAX});
+  return *tracers;
 }
 
 TGFS_UNINSTRUMENTED void cancel_seizure(int /*signal_number*/, siginfo_t* /*info*/, void* context) {
@@ -74,13 +77,17 @@ bool start_seizure_timer(pid_t thread_id, int& timer) {
 // One thread of a round. The methods are for its tracer, and so neither allocate nor free memory.
 class Tracee : private StopRequest {
  public:
-  explicit Tracee(StopRequest request) : StopRequest(std::move(request)) {}
+  Tracee(StopRequest request, bool is_bystander)
+      : StopRequest(std::move(request)),
+        state(is_bystander ? State::kEnding : State::kWaiting),
+        is_bystander_(is_bystander) {}
 
   // `previous` is the thread before this one. If both wait for the same execve, only that one times out.
   void seize(const Tracee& previous) {
     if (previous.process == process && previous.result.error_code == EINTR) return fail(EINTR);
     if (is_released) return fail(0);
-    if (const int error_code = seize_thread(thread_id, expected_context.has_value())) fail(error_code);
+    if (const int error_code = report_->seize_thread()) return fail(error_code);
+    is_traced_ = true;
   }
 
   void fail(int error_code) {
@@ -88,144 +95,165 @@ class Tracee : private StopRequest {
     state = State::kEnded;
   }
 
-  // ptrace takes no pidfd, so both checks also show that the ID is still the pinned process's.
   void request_stop() {
     if (state != State::kWaiting) return;
-    if (timer && !(process->has_thread(thread_id) && timer->arm(signal_number))) return abandon();
-    if (timer && !expected_context) return;
-    if (!is_in_context(*process, thread_id, expected_context)) {
-      if (!timer || !outlasts_short_sleeps) cancel_stop();
-      return;
-    }
-    ptrace(PTRACE_INTERRUPT, thread_id, nullptr, nullptr);
-    deadline_ = Clock::now() + kStopTimeout;
+    sleep_deadline_ = Clock::now() + max_sleep;
+    if (!timer) return interrupt_if_running();
+    // ptrace takes no pidfd, so this check, like that of an interrupt, shows that the ID is still the
+    // process's.
+    if (!process->has_thread(thread_id) || !timer->arm(signal_number)) abandon();
   }
 
   void advance(TimePoint now, bool is_check_due) {
-    // An abandoned thread stops for a signal of its own, and must not wait for the end of the round.
-    if (state == State::kWaiting || state == State::kEnding) poll_stop();
+    if (may_stop()) poll_stop();
+    if (state == State::kWaiting && !timer && !is_interrupted_) interrupt_if_running();
     if (state == State::kWaiting && is_check_due) check_progress();
     if (is_released) cancel_unless_pending();
     if (state == State::kWaiting && now >= deadline_) abandon();
-    if (state == State::kStopped && (is_released || now >= deadline_)) detach();
   }
 
   void cancel_unless_pending() {
     if (state == State::kWaiting && deadline_ == kNever) cancel_stop();
   }
 
-  // For a signal handler, which may have interrupted any other method. Ends a stop without a lock or
-  // allocation.
-  void force_detach() {
-    siginfo_t info{};
-    if (syscall(SYS_ptrace, PTRACE_GETSIGINFO, thread_id, nullptr, &info) != 0) return;
-    was_detached = true;
-    const bool is_event = info.si_code >> 8 == PTRACE_EVENT_STOP;
-    const bool is_from_timer = info.si_signo == signal_number && UserModeTimer::is_timer_code(info.si_code);
-    if (!is_event || info.si_signo == SIGTRAP) {
-      if (const auto registers = arch::read_user_registers(thread_id))
-        arch::restart_system_call(thread_id, *registers);
-    } else if (state != State::kStopped) {
-      may_have_mark_ = true;
-      process->lock_wakeup_mark(thread_id, /*is_marked=*/true);
+  void expire_deadline() {
+    is_released = true;
+    deadline_ = TimePoint();
+  }
+
+  bool is_pause_over(TimePoint now) const { return state == State::kStopped && now >= deadline_; }
+  // Whether the calls of the process's other threads still depend on their tracer.
+  bool protects_bystanders() const {
+    return !bystander_ids.empty() && (state == State::kWaiting || (state == State::kStopped && !is_released));
+  }
+
+  // Whether an ignored signal has woken another thread, which has not taken it yet. If this thread took it,
+  // the other would return from its call without a stop.
+  bool awaits_diverted_signal(TimePoint now) {
+    diversion_deadline_ = std::min(diversion_deadline_, now + kMaxDiversionDelay);
+    if (bystander_ids.size() <= 1 || now >= diversion_deadline_ || !has_shared_signal()) return false;
+    const auto is_woken = [this](pid_t id) {
+      const ThreadStatus other = read_tracee_status(id).value_or(ThreadStatus());
+      return id != thread_id && (other.state == 'R' || other.state == 't') &&
+             (other.shared_pending_signals & other.get_discarded_signals() & ~other.blocked_signals) != 0;
+    };
+    return std::ranges::any_of(bystander_ids, is_woken);
+  }
+
+  // Also applies to an abandoned thread or a bystander, whose stop allows its detach.
+  void interrupt_if_running() {
+    if (!may_stop() || needs_tracer()) return;
+    if (is_in_context(*process, thread_id, std::nullopt)) {
+      is_interrupted_ = ptrace(PTRACE_INTERRUPT, thread_id, nullptr, nullptr) == 0;
+      deadline_ = Clock::now() + kStopTimeout;
+    } else if (state == State::kWaiting) {
+      poll_stop();  // The seizure of a stopped thread is its stop.
+      if (state == State::kWaiting && Clock::now() >= sleep_deadline_) abandon();
     }
-    syscall(SYS_ptrace, PTRACE_DETACH, thread_id, nullptr,
-            is_event || is_from_timer ? 0L : int64_t{info.si_signo});
+  }
+
+  void resume() {
+    state = State::kEnding;
+    if (!result.is_group_stop)
+      completion_ = CallCompletion::repair_call(thread_id, result.registers, intercepted_signal_);
+    if (!completion_) return detach(intercepted_signal_);
+    state = State::kEnded;
+  }
+
+  bool is_abandoned() const { return state == State::kEnding && !is_bystander_; }
+  // Whether the thread can come to a stop, at which it waits for the tracer.
+  bool may_stop() const { return is_traced_ && state != State::kStopped; }
+  bool needs_polling() const {
+    return may_stop() || (state == State::kStopped && diversion_deadline_ != kNever);
+  }
+  bool has_traced_id(pid_t id) const { return is_traced_ && thread_id == id; }
+  // Whether the exit of the tracer could leave a call of the thread interrupted.
+  bool needs_tracer() const { return is_traced_ && (is_interrupted_ || completion_); }
+  void cancel_completion() {
+    if (is_traced_ && completion_) completion_->cancel();
+  }
+  // The kernel reports the exit of a main thread only after that of all others.
+  void check_exit() {
+    if (needs_tracer() && read_tracee_status(thread_id).value_or(ThreadStatus()).has_exited())
+      forget_thread();
   }
 
   // These two are for the tracer's parent thread, before the tracer's start and after its exit.
-  void prepare_trace() const { register_tracer(thread_id); }
+  void prepare_trace() { report_.emplace(process, thread_id); }
   void finish_trace() {
-    unregister_tracer(thread_id);
+    report_.reset();
     close_timer();
-    if (may_have_mark_) process->adopt_wakeup_mark(thread_id);
   }
 
-  using StopRequest::outlasts_short_sleeps;
-  std::atomic<bool> was_detached = false;  // By force_detach, so the thread runs even in kStopped.
+  using StopRequest::bystander_ids;
+  using StopRequest::process;
+  using StopRequest::thread_id;
   // Only the tracer changes it. The thread stays in kEnding if it is abandoned.
-  std::atomic<State> state = State::kWaiting;
+  std::atomic<State> state;
   std::atomic<bool> is_released = false;
   StopResult result;
 
  private:
+  bool has_shared_signal() const {
+    const __ptrace_peeksiginfo_args range{.flags = PTRACE_PEEKSIGINFO_SHARED, .nr = 1};
+    siginfo_t info{};
+    return ptrace(PTRACE_PEEKSIGINFO, thread_id, &range, &info) > 0;
+  }
+
   void poll_stop() {
     siginfo_t info{};
     // With WNOWAIT the kernel still delivers an intercepted signal if the tracer exits. The call fails if
     // execve has given the thread another ID.
     if (waitid(P_PID, thread_id, &info, WSTOPPED | WEXITED | WNOWAIT | WNOHANG | __WALL) != 0)
-      return abandon();
+      return forget_thread();
     if (info.si_pid == 0) return;
     const auto registers = info.si_code == CLD_TRAPPED ? arch::read_user_registers(thread_id) : std::nullopt;
-    if (!registers) return abandon();
+    if (!registers) return forget_thread();
+    if (completion_) {
+      if (const auto signal = completion_->handle_stop(info.si_status)) detach(*signal);
+      return;
+    }
+    is_interrupted_ = false;
     const int event = info.si_status / 256;
-    const bool is_group_stop = event == PTRACE_EVENT_STOP && info.si_status % 256 != SIGTRAP;
+    result.is_group_stop = event == PTRACE_EVENT_STOP && info.si_status % 256 != SIGTRAP;
     intercepted_signal_ = event == 0 ? info.si_status : 0;
-    if (timer && !is_group_stop && intercepted_signal_ != signal_number) {
+    if (timer && !result.is_group_stop && intercepted_signal_ != signal_number) {
       // A detach would leave the timer's signal pending.
-      if (!timer->cancel() && (event == 0 || timer->can_sample())) {
+      if (!timer->cancel() && timer->can_sample()) {
         ptrace(PTRACE_CONT, thread_id, nullptr, intptr_t{intercepted_signal_});
         return cancel_stop();
       }
-    } else if (timer && !is_group_stop && ptrace(PTRACE_GETSIGINFO, thread_id, nullptr, &info) == 0 &&
+    } else if (timer && !result.is_group_stop && ptrace(PTRACE_GETSIGINFO, thread_id, nullptr, &info) == 0 &&
                timer->has_sent(info)) {
       // The signal is suppressed, because the thread may have installed a handler since it was chosen.
       intercepted_signal_ = 0;
       waitid(P_PID, thread_id, &info, WSTOPPED | WNOHANG | __WALL);  // Suppresses it if the tracer dies.
-      result.was_in_user_mode = true;
     }
     close_timer();
-    if (is_group_stop || expected_context) may_have_mark_ = true;
-    record_trace_stop(*process, thread_id, is_group_stop);
-    if (!is_group_stop) arch::restart_system_call(thread_id, *registers);
-    if (event == PTRACE_EVENT_STOP && !is_group_stop) repeat_shortened_read(*registers);
-    if (state == State::kEnding) return detach();
+    report_->record_stop(result.is_group_stop);
     result.registers = *registers;
+    if (state == State::kEnding) return resume();
     if (needs_vector_registers) result.vector_registers = arch::read_vector_registers(thread_id);
     deadline_ = Clock::now() + max_pause;
     state = State::kStopped;
   }
 
-  // Random bytes and zeros can be read again from the start.
-  void repeat_shortened_read(const arch::UserRegisters& registers) const {
-    const auto call = arch::find_finished_call(registers);
-    if (!call || call->result <= 0 || (call->number != SYS_read && call->number != SYS_getrandom)) return;
-    const arch::Registers values = arch::convert_registers(registers);
-    const auto get_argument = [&](size_t index) {
-      return values[arch::kArgumentRegisters[index]].value_or(0);
-    };
-    const auto path = format_short_path("task/{}/fd/{}", thread_id, static_cast<uint32_t>(get_argument(0)));
-    std::array<char, 32> link;
-    if (static_cast<uint64_t>(call->result) < get_argument(call->number == SYS_read ? 2 : 1) &&
-        (call->number == SYS_getrandom || is_memory_device(process->read_link(path.data(), link))))
-      arch::repeat_system_call(thread_id);
-  }
-
-  // Gives up on a thread that has gone to sleep: waking it is what the timer avoids.
+  // Gives up on a thread that has gone to sleep.
   void check_progress() {
-    const auto status = try_read_thread_status(*process, thread_id);
-    if (!status || status->has_exited()) return abandon();
+    const auto status = read_tracee_status(thread_id);
+    if (!status || status->has_exited()) return forget_thread();
     const uint64_t signal = timer ? get_signal_bit(signal_number) : 0;
     // The thread has blocked the signal since it was chosen, and stops as soon as it unblocks it.
     if ((status->pending_signals & signal) != 0 || status->state == 't') return;
     if (deadline_ == kNever) {
-      if ((status->state != 'R' && !is_in_short_sleep(*status)) || (status->blocked_signals & signal) != 0)
+      if ((status->state != 'R' && Clock::now() >= sleep_deadline_) ||
+          (status->blocked_signals & signal) != 0)
         cancel_stop();
     } else if (status->state != 'R') {
       abandon();
     } else if (timer) {
       deadline_ = std::min(deadline_, Clock::now() + kDeliveryTimeout);
     }
-  }
-
-  // An ignored signal wakes a traced thread, so its call must be one that the kernel resumes.
-  bool is_in_short_sleep(const ThreadStatus& status) {
-    if (!outlasts_short_sleeps || status.state != 'S') return false;
-    if (std::exchange(sleep_count_, status.sleep_count) != status.sleep_count) sleep_time_ = Clock::now();
-    const auto context = read_blocked_context(*process, thread_id);
-    return Clock::now() < sleep_time_ + kMaxShortSleep &&
-           (!context ||
-            arch::is_exactly_resumable(context->system_call.value_or(UINT64_MAX), context->registers));
   }
 
   void cancel_stop() {
@@ -245,23 +273,31 @@ class Tracee : private StopRequest {
   // thread.
   void abandon() {
     close_timer();
-    state = State::kEnding;
+    if (state != State::kEnded) state = State::kEnding;
   }
 
-  // Abandons the thread if SIGKILL has ended its stop.
-  void detach() {
-    state = State::kEnding;
-    if (ptrace(PTRACE_DETACH, thread_id, nullptr, intptr_t{intercepted_signal_}) == 0) state = State::kEnded;
+  void forget_thread() {
+    is_traced_ = false;
+    abandon();
   }
 
-  // Of the pause. Before that, it is set once a stop is pending. That stop is awaited, to repair an
-  // interrupted system call or suppress the timer's signal.
+  // Fails if SIGKILL has ended the stop.
+  void detach(int signal) {
+    is_traced_ = false;
+    if (ptrace(PTRACE_DETACH, thread_id, nullptr, intptr_t{signal}) == 0) state = State::kEnded;
+  }
+
+  const bool is_bystander_;
+  // Of the pause. Before that, it is set once a stop is pending.
   TimePoint deadline_ = kNever;
-  uint64_t sleep_count_ = 0;
-  TimePoint sleep_time_;  // When that count was first seen.
+  TimePoint sleep_deadline_;
+  TimePoint diversion_deadline_ = kNever;
+  bool is_traced_ = false;
+  bool is_interrupted_ = false;  // Until the stop.
   int intercepted_signal_ = 0;
+  std::optional<CallCompletion> completion_;
+  std::optional<TraceReport> report_;
   std::unique_ptr<UserModeTimer> closed_timer_;
-  std::atomic<bool> may_have_mark_ = false;
 };
 
 // The threads that one tracer stops together.
@@ -274,13 +310,14 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
       if (!round) continue;
       const std::lock_guard lock(round->mutex_);
       if (round->start_time_ == kNever && round->tracees_.size() < kMaxTraceeCount)
-        return round->tracees_.emplace_back(std::move(request));
+        return round->tracees_.emplace_back(std::move(request), /*is_bystander=*/false);
     }
   }
 
   void start_tracer() {
     std::unique_lock lock(mutex_);
     const TimePoint start_time = std::exchange(start_time_, std::min(start_time_, Clock::now()));
+    if (start_time == kNever) add_bystanders();
     lock.unlock();
     if (tracer_id_ == 0 && start_time < Clock::now() - kPollInterval) get_tracers().retry_thread_creation();
     if (start_time == kNever) get_tracers().submit_job([self = shared_from_this()] { self->run_tracer(); });
@@ -293,11 +330,21 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
     });
   }
 
-  std::atomic<bool> has_tracer_exited = false;
+  std::atomic<bool> has_ended = false;  // The tracer has exited, or only completes calls.
   std::atomic<bool> is_tracer_exiting = false;
   EventCount releases;
 
  private:
+  void add_bystanders() {
+    std::map<pid_t, ProcessPointer> bystanders;
+    for (const Tracee& tracee : tracees_) {
+      for (const pid_t thread_id : tracee.bystander_ids) bystanders[thread_id] = tracee.process;
+    }
+    for (const Tracee& tracee : tracees_) bystanders.erase(tracee.thread_id);
+    for (const auto& [thread_id, process] : bystanders)
+      tracees_.emplace_back(StopRequest{process, thread_id}, /*is_bystander=*/true);
+  }
+
   size_t count_tracees(State state) const {
     return std::ranges::count_if(tracees_, [state](const Tracee& tracee) { return tracee.state == state; });
   }
@@ -305,37 +352,16 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
   void run_tracer() {
     [[maybe_unused]] thread_local const int name_result = prctl(PR_SET_NAME, kTracerThreadName);
     std::ranges::for_each(tracees_, &Tracee::prepare_trace);
-    if (const int error_code = run_in_helper_process([this] { trace_threads(); }, SIGKILL)) {
+    if (const int error_code = run_in_helper_process([this] { trace_threads(); }, kParentDeathSignal)) {
       for (Tracee& tracee : tracees_) tracee.fail(error_code);
     }
     std::ranges::for_each(tracees_, &Tracee::finish_trace);
-    has_tracer_exited = true;
+    has_ended = true;
     end_polling_rounds();
-  }
-
-  // The timer and the handler end with the tracer.
-  void start_stall_timer() {
-    thread_local TraceRound* round;
-    round = this;
-    struct sigaction action {};
-    action.sa_flags = SA_RESTART;
-    action.sa_handler = [](int /*signal_number*/) {
-      const int saved_errno = errno;
-      if (round->is_stalled_.exchange(true)) std::ranges::for_each(round->tracees_, &Tracee::force_detach);
-      errno = saved_errno;
-    };
-    const itimerval period{kStallCheckInterval, kStallCheckInterval};
-    sigset_t signals{};
-    sigaddset(&signals, SIGALRM);
-    // The handler is instrumented, so ThreadSanitizer must delay it until the tracer is outside its runtime.
-    sigaction(SIGALRM, &action, nullptr);
-    pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
-    setitimer(ITIMER_REAL, &period, nullptr);
   }
 
   void trace_threads() {
     tracer_id_ = gettid();
-    start_stall_timer();
     // No thread is stopped yet while a seizure waits.
     if (int timer = 0; start_seizure_timer(tracer_id_, timer)) {
       for (const Tracee* previous = &tracees_.front(); Tracee & tracee : tracees_)
@@ -345,25 +371,54 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
       for (Tracee& tracee : tracees_) tracee.fail(errno);
     }
     for (Tracee& tracee : tracees_) tracee.request_stop();
-    serve_tracees();
+    serve_stops();
+    complete_calls();
     is_tracer_exiting = true;
   }
 
-  void serve_tracees() {
+  // Waits for `signal_number` SIGTERM or the death of the node server.
+  void wait_for_signal(int signal_number, std::chrono::nanoseconds timeout) {
+    sigset_t signals{};
+    sigaddset(&signals, kParentDeathSignal);
+    sigaddset(&signals, SIGTERM);
+    sigaddset(&signals, signal_number);
+    siginfo_t info{};
+    const timespec interval{0, timeout.count()};
+    const int64_t received = syscall(SYS_rt_sigtimedwait, &signals, &info, &interval, sizeof(uint64_t));
+    const bool has_server_died = received == kParentDeathSignal && info.si_pid == server_pid_;
+    is_orphaned_ |= has_server_died;
+    is_terminating_ |= received == SIGTERM;
+    if (has_server_died || received == SIGTERM) std::ranges::for_each(tracees_, &Tracee::expire_deadline);
+  }
+
+  void resume_threads(TimePoint now) {
+    for (Tracee& tracee : tracees_) {
+      const auto protects_tracee = [&](const Tracee& other) {
+        return other.process == tracee.process && other.protects_bystanders();
+      };
+      const bool is_free = tracee.state == State::kStopped && tracee.is_released &&
+                           std::ranges::none_of(tracees_, protects_tracee);
+      if (!is_free && !tracee.is_pause_over(now)) continue;
+      if (!tracee.awaits_diverted_signal(now)) tracee.resume();
+    }
+  }
+
+  void serve_stops() {
     const TimePoint start_time = Clock::now();
     TimePoint check_time = start_time + kFirstCheckDelay;
-    // Many such tracers run at once, and would take the CPU from their threads.
-    const Duration max_delay = tracees_.front().outlasts_short_sleeps ? 3000us : 500us;
     for (size_t reported_count = tracees_.size();;) {
-      is_stalled_ = false;
       const uint32_t release_count = releases.get_count();
       const TimePoint now = Clock::now();
       const Duration interval = (now - start_time) / 2;
       const bool is_check_due = now >= check_time;
-      if (is_check_due) check_time = now + std::clamp<Duration>(interval, kFirstCheckDelay, 2 * max_delay);
+      if (is_check_due) {
+        check_time = now + std::clamp<Duration>(interval, kFirstCheckDelay, 2 * kMaxCheckInterval);
+        wait_for_signal(kParentDeathSignal, {});
+      }
+      resume_threads(now);
       for (Tracee& tracee : tracees_) tracee.advance(now, is_check_due);
-      // An abandoned thread stays seized until the tracer exits, and a signal that it ignores would wake it.
-      if (is_check_due && count_tracees(State::kEnding) > 0)
+      // An abandoned thread stays seized until the tracer exits, and no other stop can have it.
+      if (is_check_due && std::ranges::any_of(tracees_, &Tracee::is_abandoned))
         std::ranges::for_each(tracees_, &Tracee::cancel_unless_pending);
       const size_t waiting_count = count_tracees(State::kWaiting);
       if (waiting_count + count_tracees(State::kStopped) == 0) return;
@@ -371,17 +426,62 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
           std::exchange(reported_count, waiting_count) != waiting_count)
         end_polling_rounds();
       // A thread may be waiting for the tracer's CPU, so the wait is a sleep.
+      const bool needs_polling = std::ranges::any_of(tracees_, &Tracee::needs_polling);
       const Duration delay =
-          waiting_count > 0 ? std::clamp<Duration>(interval, 20us, max_delay) : kPollInterval;
+          needs_polling ? std::clamp<Duration>(interval, 20us, kMaxCheckInterval) : kPollInterval;
       releases.wait_for_event(release_count, Clock::now() + delay);
+    }
+  }
+
+  void complete_calls() {
+    // The close of a timer takes long enough for a signal to stop its abandoned thread.
+    for (Tracee& tracee : tracees_) tracee.advance(Clock::now(), /*is_check_due=*/false);
+    if (std::ranges::none_of(tracees_, &Tracee::needs_tracer)) return;
+    has_ended = true;
+    end_polling_rounds();
+    struct sigaction default_action {};
+    set_immediate_handler(SIGCHLD, &default_action, nullptr);
+    const TimePoint start_time = Clock::now();
+    for (TimePoint check_time = start_time + kMinCompletionCheckInterval;;) {
+      // The descriptors are the node server's, and would keep its connections and locks.
+      if (std::exchange(is_orphaned_, false)) closefrom(0);
+      const TimePoint now = Clock::now();
+      for (Tracee& tracee : tracees_) tracee.advance(now, /*is_check_due=*/false);
+      // SIGKILL may follow, which would leave the threads with the registers of a remainder.
+      if (is_terminating_) std::ranges::for_each(tracees_, &Tracee::cancel_completion);
+      release_unknown_threads();
+      if (now >= check_time) {
+        check_time = now + std::clamp((now - start_time) / 10, kMinCompletionCheckInterval,
+                                      kMaxCompletionCheckInterval);
+        std::ranges::for_each(tracees_, &Tracee::check_exit);
+        std::ranges::for_each(tracees_, &Tracee::interrupt_if_running);
+      }
+      if (std::ranges::none_of(tracees_, &Tracee::needs_tracer)) return;
+      wait_for_signal(SIGCHLD, check_time - now);
+    }
+  }
+
+  // Collects the threads that have exited, for which an execve or the parent waits, and detaches one to which
+  // execve has given another ID.
+  void release_unknown_threads() {
+    for (siginfo_t info{};; info = {}) {
+      waitid(P_ALL, 0, &info, WSTOPPED | WEXITED | WNOWAIT | WNOHANG | __WALL);
+      const pid_t thread_id = info.si_pid;
+      const auto is_known = [&](const Tracee& tracee) { return tracee.has_traced_id(thread_id); };
+      if (thread_id == 0 || std::ranges::any_of(tracees_, is_known)) return;
+      if (info.si_code == CLD_TRAPPED)
+        ptrace(PTRACE_DETACH, thread_id, nullptr, intptr_t{info.si_status < NSIG ? info.si_status : 0});
+      waitid(P_PID, thread_id, &info, WEXITED | WNOHANG | __WALL);
     }
   }
 
   std::mutex mutex_;  // Guards `start_time_`, and `tracees_` until then.
   std::deque<Tracee> tracees_;
   TimePoint start_time_ = kNever;
+  const pid_t server_pid_ = getpid();
   std::atomic<pid_t> tracer_id_ = 0;
-  std::atomic<bool> is_stalled_ = false;  // The tracer's loop has not run since the last SIGALRM.
+  bool is_orphaned_ = false;
+  bool is_terminating_ = false;
 };
 
 ThreadStop::ThreadStop(StopRequest request) : tracee_(TraceRound::add_request(std::move(request), round_)) {}
@@ -393,9 +493,7 @@ ThreadStop::~ThreadStop() {
 
 State ThreadStop::poll_state() {
   round_->start_tracer();
-  if (round_->has_tracer_exited) return State::kEnded;
-  const State state = tracee_.state;
-  return state == State::kStopped && tracee_.was_detached ? State::kEnding : state;
+  return round_->has_ended ? State::kEnded : tracee_.state.load();
 }
 
 TimePoint ThreadStop::get_next_poll_time() const {

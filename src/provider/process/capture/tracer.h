@@ -1,4 +1,4 @@
-// A brief ptrace stop of a thread.
+// A brief ptrace stop of a thread, which leaves no system call interrupted.
 #pragma once
 
 #include <memory>
@@ -9,37 +9,40 @@
 
 namespace tgfs::process {
 
+// A sleeping thread is not woken: the stop ends without a result, unless the thread runs within `max_sleep`.
 struct StopRequest {
   ProcessPointer process;
   pid_t thread_id = 0;
-  // A timer stops a running thread with `signal_number`. Any other thread gets a PTRACE_INTERRUPT, if it is
-  // still in `expected_context`. Should it wake just after that check, the timer stops it before it gets far.
+  // Stops the thread with `signal_number`, outside any system call. Without it, a PTRACE_INTERRUPT does.
   std::unique_ptr<UserModeTimer> timer;
   int signal_number = 0;
-  std::optional<BlockedContext> expected_context;  // Empty for a running thread.
+  // Linux queues even an ignored signal for a traced thread, and during the stop wakes another thread for it.
+  // These threads of the process are seized too, but not stopped, so that their calls can be completed.
+  std::vector<pid_t> bystander_ids;
   bool needs_vector_registers = false;
   Duration max_pause{};
-  bool outlasts_short_sleeps = false;  // The timer stays armed until the thread sleeps for longer.
+  Duration max_sleep{};
 };
 
 struct StopResult {
   int error_code = 0;  // Of PTRACE_SEIZE. EINTR if it has waited too long for an execve of the process.
   arch::UserRegisters registers{};
   std::optional<arch::VectorRegisters> vector_registers;
-  bool was_in_user_mode = false;  // The timer has stopped the thread.
+  bool is_group_stop = false;  // A signal had already stopped the thread.
 };
 
 class Tracee;
 class TraceRound;
 
-// No call waits. A helper process is the tracer, so no thread stays stopped if its inspection blocks or this
-// process is paused. The kernel resumes it if this process is killed.
+// No call waits. A helper process is the tracer, and takes no lock of this process. So no thread stays
+// stopped if its inspection blocks, or this process is paused or killed. The tracer stays until it has
+// completed each call that it has interrupted, which may be long after this object and this process.
 //
 // The stops that one thread creates share a tracer, which starts at the first `poll_state` of any of them.
 class ThreadStop {
  public:
-  // kEnded means that the thread has no tracer. It follows kWaiting if the thread has slept, exited or
-  // changed in another way, or if the kernel has refused.
+  // kEnded means that the thread has no tracer, or only one that completes calls. It follows kWaiting if the
+  // thread has slept, exited or changed in another way, or if the kernel has refused.
   enum class State : uint8_t { kWaiting, kStopped, kEnding, kEnded };
 
   explicit ThreadStop(StopRequest request);

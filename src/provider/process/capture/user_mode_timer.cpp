@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 
 #include <atomic>
+#include <bit>
 #include <utility>
 
 #include "provider/arch/user_registers.h"
@@ -20,7 +21,7 @@ constexpr size_t kRingBytes = 64 << 10;  // Holds one sample.
 
 size_t get_mapping_size() { return getpagesize() + kRingBytes; }
 
-FileDescriptor open_timer_event(pid_t thread_id) {
+FileDescriptor open_timer_event(pid_t thread_id, bool includes_kernel) {
   perf_event_attr attributes{};
   attributes.size = PERF_ATTR_SIZE_VER3;
   attributes.type = PERF_TYPE_SOFTWARE;
@@ -30,16 +31,31 @@ FileDescriptor open_timer_event(pid_t thread_id) {
   attributes.sample_regs_user = arch::get_sampled_register_mask();
   attributes.sample_stack_user = kStackBytes;
   attributes.disabled = 1;
-  attributes.exclude_kernel = 1;
+  attributes.exclude_kernel = includes_kernel ? 0 : 1;
   attributes.exclude_hv = 1;
   return FileDescriptor(
       static_cast<int>(syscall(SYS_perf_event_open, &attributes, thread_id, -1, -1, PERF_FLAG_FD_CLOEXEC)));
 }
 
+// That needs CAP_PERFMON, or a `kernel.perf_event_paranoid` below 2.
+bool can_sample_kernel() {
+  static const bool is_allowed = static_cast<bool>(open_timer_event(getpid(), /*includes_kernel=*/true));
+  return is_allowed;
+}
+
 }  // namespace
 
-Result<std::unique_ptr<UserModeTimer>> UserModeTimer::create(pid_t thread_id) {
-  FileDescriptor event = open_timer_event(thread_id);
+int choose_ignored_signal(const ThreadStatus& status) {
+  // Sending a job control signal discards others, even if it is ignored.
+  constexpr uint64_t kUsableSignals = get_signal_bit(SIGURG) | get_signal_bit(SIGWINCH) |
+                                      get_signal_bit(SIGCHLD) | get_signal_bit(SIGPIPE) |
+                                      get_signal_bit(SIGXFSZ);
+  const uint64_t signals = kUsableSignals & status.get_discarded_signals() & ~status.blocked_signals;
+  return (signals & get_signal_bit(SIGURG)) != 0 ? SIGURG : static_cast<int>(std::bit_width(signals));
+}
+
+Result<std::unique_ptr<UserModeTimer>> UserModeTimer::create(pid_t thread_id, TimerUse use) {
+  FileDescriptor event = open_timer_event(thread_id, use == TimerUse::kSample && can_sample_kernel());
   const f_owner_ex owner{F_OWNER_TID, thread_id};
   if (event && fcntl(event.get(), F_SETOWN_EX, &owner) == 0)
     return std::make_unique<UserModeTimer>(std::move(event));
@@ -88,7 +104,8 @@ std::optional<StackSample> UserModeTimer::find_sample() const {
     // The header, the CPU and the ABI precede the registers. Then follow the stack's capacity, its bytes and
     // its size.
     const auto cpu = static_cast<int>(read_word(position += sizeof(*header)));
-    position += sizeof(uint64_t);
+    // An exiting thread has none.
+    if (read_word(position += sizeof(uint64_t)) == PERF_SAMPLE_REGS_ABI_NONE) return std::nullopt;
     std::array<uint64_t, arch::kRegisterCount> values{};
     for (uint64_t& value : values) value = read_word(position += sizeof(uint64_t));
     const size_t offset = (position + 2 * sizeof(uint64_t)) % kRingBytes;
@@ -101,18 +118,22 @@ std::optional<StackSample> UserModeTimer::find_sample() const {
   return std::nullopt;
 }
 
-Result<std::unique_ptr<UserModeTimer>> TimerSlot::take_timer(const Process& process, pid_t thread_id) {
+Result<std::unique_ptr<UserModeTimer>> TimerSlot::take_timer(const Process& process, pid_t thread_id,
+                                                             TimerUse use) {
   if (is_refused_) return nullptr;
-  auto timer = UserModeTimer::create(thread_id);
+  auto timer = UserModeTimer::create(thread_id, use);
   // perf_event_open takes no pidfd.
   if (!process.has_thread(thread_id)) return make_exited_error();
   is_refused_ = timer && !*timer;
   return timer;
 }
 
-void prepare_user_mode_timers() {
+bool are_samples_limited_to_user_mode() { return prepare_user_mode_timers() && !can_sample_kernel(); }
+
+bool prepare_user_mode_timers() {
   // The kernel keeps its scheduler hooks enabled as long as one event exists.
-  [[maybe_unused]] static const int descriptor = open_timer_event(getpid()).release();
+  static const int descriptor = open_timer_event(getpid(), /*includes_kernel=*/false).release();
+  return descriptor >= 0;
 }
 
 }  // namespace tgfs::process

@@ -3,13 +3,13 @@
 // PTRACE_INTERRUPT ends a system call that is in progress, and /proc does not show whether a running thread
 // is in one. The kernel's CPU clock event with `exclude_kernel` fires only in user mode. In that interrupt
 // the kernel copies the thread's registers and stack, and can send a signal that precedes the next
-// instruction.
+// instruction. Where the kernel allows it, a timer that only samples also fires in system calls.
 #pragma once
 
 #include <csignal>
 
 #include "provider/arch/abi.h"
-#include "provider/process/process.h"
+#include "provider/process/capture/thread_state.h"
 
 struct perf_event_mmap_page;
 
@@ -21,11 +21,17 @@ struct StackSample {
   int cpu = 0;
 };
 
+enum class TimerUse : uint8_t { kSample, kSignal };
+
+// Returns a signal for a timer that the thread ignores and does not block, or 0. The kernel queues such a
+// signal only while the thread has a tracer, so it has no effect even if the tracer dies.
+int choose_ignored_signal(const ThreadStatus& status);
+
 class UserModeTimer {
  public:
   // Returns null if the kernel refuses, as it does where `kernel.perf_event_paranoid` is above 2, and an
   // error if a later call may succeed. Waits for an execve of the thread's process.
-  static Result<std::unique_ptr<UserModeTimer>> create(pid_t thread_id);
+  static Result<std::unique_ptr<UserModeTimer>> create(pid_t thread_id, TimerUse use);
 
   explicit UserModeTimer(FileDescriptor event);
   UserModeTimer(const UserModeTimer&) = delete;
@@ -61,13 +67,17 @@ class TimerSlot {
  public:
   bool is_refused() const { return is_refused_; }
   // As UserModeTimer::create.
-  Result<std::unique_ptr<UserModeTimer>> take_timer(const Process& process, pid_t thread_id);
+  Result<std::unique_ptr<UserModeTimer>> take_timer(const Process& process, pid_t thread_id, TimerUse use);
 
  private:
   std::atomic<bool> is_refused_ = false;
 };
 
+// Whether samples can be taken only in user mode, so that they under-count system calls.
+bool are_samples_limited_to_user_mode();
+
 // The first timer of a host takes an RCU grace period, about 35 ms, to create. This pays for it in advance.
-void prepare_user_mode_timers();
+// Returns whether the kernel allows timers.
+bool prepare_user_mode_timers();
 
 }  // namespace tgfs::process

@@ -3,8 +3,8 @@
 
 #include <deque>
 
+#include "base/common/polling_round.h"
 #include "fixture.h"
-#include "provider/entry/file_query.h"
 #include "provider/process/capture/thread_capture.h"
 
 namespace tgfs::process {
@@ -27,7 +27,7 @@ class DisturbanceTest : public ProviderTest {
   }
 };
 
-TEST_F(DisturbanceTest, DoesNotWakeCallThatCannotBeResumed) {
+TEST_F(DisturbanceTest, DoesNotWakeSleepingThread) {
   for (const auto& [call, expected_result] :
        {std::pair{"write", 1 << 22}, {"recv", 2}, {"epoll_wait", 1}, {"select", 1}}) {
     SCOPED_TRACE(call);
@@ -41,6 +41,8 @@ TEST_F(DisturbanceTest, DoesNotWakeCallThatCannotBeResumed) {
     const uint64_t sleep_count = read_main_status(target).sleep_count;
     for (const char* name : {"stack", "stack_source", "thread_stacks"})
       EXPECT_THAT(read_path(target.get_path(name)), HasSubstr("main"));
+    for (const char* name : {"variables", "communication", "wait", "progress"})
+      read_path(target.get_path(name));
     const std::string registers = read_path(target.get_path("registers"));
     EXPECT_THAT(registers, testing::ContainsRegex("^(rip|pc): 0x"));
     EXPECT_THAT(registers, testing::Not(testing::ContainsRegex("\n(rbp|x29): ")));
@@ -50,10 +52,15 @@ TEST_F(DisturbanceTest, DoesNotWakeCallThatCannotBeResumed) {
   }
 }
 
-TEST_F(DisturbanceTest, ReadsAllRegistersInCallThatResumesExactly) {
+TEST_F(DisturbanceTest, ReadsAllRegistersOfSleepingThreadOnlyAfterAStopSignal) {
   const Target target = start_target("sleep");
   read_settled_file(target, "stack", "pause\n");
-  EXPECT_THAT(read_path(target.get_path("registers")), testing::ContainsRegex("\n(rbp|x29): 0x"));
+  const ThreadStatus status = read_main_status(target);
+  const auto has_all_registers = testing::ContainsRegex("\n(rbp|x29): 0x");
+  EXPECT_THAT(read_path(target.get_path("registers")), testing::Not(has_all_registers));
+  EXPECT_EQ(read_main_status(target), status);
+  ASSERT_TRUE(kill(target.get_pid(), SIGSTOP) == 0 && target.wait_for_state('T'));
+  EXPECT_THAT(read_path(target.get_path("registers")), has_all_registers);
 }
 
 TEST_F(DisturbanceTest, KeepsSignalMaskOfSigsuspend) {
@@ -70,7 +77,8 @@ TEST_F(DisturbanceTest, DescribesSharedFutexEquallyAfterStop) {
   ASSERT_TRUE(wait_until_in_call(target, SYS_futex));
   const auto is_futex_wait = HasSubstr("waits_for: condition\n  system_call: futex\n  timeout_ms: 3600000\n");
   EXPECT_THAT(read_path(target.get_path("wait")), is_futex_wait);
-  read_path(target.get_path("registers"));
+  ASSERT_TRUE(kill(target.get_pid(), SIGSTOP) == 0 && target.wait_for_state('T'));
+  ASSERT_EQ(kill(target.get_pid(), SIGCONT), 0);
   ASSERT_TRUE(wait_until_in_call(target, SYS_restart_syscall));
   EXPECT_THAT(read_path(target.get_path("wait")), is_futex_wait);
 }
@@ -87,7 +95,7 @@ TEST_F(DisturbanceTest, SendsNoSignalToThreadThatUsesSigtimedwait) {
 
 TEST_F(DisturbanceTest, DeliversNoSignalToHandlerThatWasInstalledDuringTheRead) {
   Target target = start_program(BLOCKING_PROGRAM, "late_handler");
-  while (!read_path(target.get_path("registers")).starts_with("ESRCH")) {
+  while (!read_path(target.get_path("variables")).starts_with("ESRCH")) {
   }
   EXPECT_EQ(target.read_number(), 0);
 }
@@ -104,15 +112,12 @@ TEST_F(DisturbanceTest, EndsNoCallOfRunningThread) {
 
 TEST_F(DisturbanceTest, ShortensNoCallOfThreadThatStaysInKernel) {
   Target target = start_program(BLOCKING_PROGRAM, "long_reads");
-  AnswerCache answers;
-  for (const char* name : {"stack", "registers"}) {
-    QueryContext queries(answers, {.deadline = Clock::now() + std::chrono::seconds(1)});
-    const auto content =
-        open_path(target.get_path(name)).value()->read_with_queries({}, Blocking::kAllowed, queries);
-    if (content) continue;
-    EXPECT_THAT(format_error(content.error()),
-                testing::StartsWith("ETIMEDOUT: the thread stayed in the kernel"));
-  }
+  EXPECT_THAT(read_path(target.get_path("stack")), HasSubstr("\nmain\n"));
+  const auto target_process = Process::open(target.get_pid()).value();
+  CaptureTarget capture_target(target_process);
+  SnapshotTaker taker(capture_target, target.get_pid(), {.needs_stop = true});
+  EXPECT_TRUE(taker.take_snapshot().take_result());
+  run_steps([&] { return taker.advance_release(); });
   kill(target.get_pid(), SIGUSR1);
   EXPECT_EQ(target.read_number(), 0);
 }

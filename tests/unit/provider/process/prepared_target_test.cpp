@@ -70,7 +70,7 @@ TEST_F(PreparedTargetTest, ReadsPollingThreadOfProcessThatKeepsFaulting) {
 }
 
 TEST_F(PreparedTargetTest, SamplesRunningThreadWithoutStop) {
-  if (!UserModeTimer::create(gettid()).value()) GTEST_SKIP() << "the kernel refuses perf_event_open";
+  if (!prepare_user_mode_timers()) GTEST_SKIP() << "the kernel refuses perf_event_open";
   const Target target = start_target("recurse 100");
   const std::string expected = read_settled_file(target, "stack", "spin_forever\n");
   const ProcessPointer process = Process::open(target.get_pid()).value();

@@ -11,7 +11,7 @@
 namespace tgfs::process {
 namespace {
 
-// A thread that is not in the expected context is abandoned, and only the exit of its tracer detaches it.
+// A sleeping thread is abandoned, and only the exit of its tracer detaches it.
 TEST(TracerTest, AbandonedThreadHasNoTracerAfterTheCall) {
   const Target target = start_target("sleep");
   ASSERT_TRUE(target.wait_for_state('S'));
@@ -26,29 +26,6 @@ TEST(TracerTest, AbandonedThreadHasNoTracerAfterTheCall) {
     ASSERT_EQ(stop.get_result().error_code, 0);
     ASSERT_EQ(read_thread_status(*process, target.get_pid()).value().tracer_id, 0) << "in round " << index;
   }
-}
-
-// The stall timer can expire at any instruction of the tracer, also in the runtime of ThreadSanitizer.
-TEST(TracerTest, StallTimerDoesNotBlockTheTracer) {
-  const Target target = start_target("sleep");
-  const auto process = Process::open(target.get_pid()).value();
-  ASSERT_TRUE(process->try_send_signal(SIGSTOP));
-  ASSERT_TRUE(target.wait_for_state('T'));
-  std::optional<BlockedContext> context;
-  ASSERT_TRUE(wait_until(kTestTimeout, [&] {
-    return (context = read_blocked_context(*process, target.get_pid())).has_value();
-  }));
-  ThreadStop stop({.process = process,
-                   .thread_id = target.get_pid(),
-                   .expected_context = context,
-                   .max_pause = std::chrono::hours(1)});
-  ASSERT_TRUE(wait_until(kTestTimeout, [&] { return stop.poll_state() == ThreadStop::State::kStopped; }));
-  const pid_t tracer_id = read_thread_status(*process, target.get_pid()).value().tracer_id;
-  const auto tracer = Process::open_directory(tracer_id).value();
-  for (const TimePoint end_time = Clock::now() + std::chrono::milliseconds(500); Clock::now() < end_time;)
-    ASSERT_TRUE(tracer->try_send_signal(SIGALRM) && read_thread_status(*tracer, tracer_id));
-  stop.release();
-  EXPECT_TRUE(wait_until(kTestTimeout, [&] { return stop.poll_state() == ThreadStop::State::kEnded; }));
 }
 
 // The client of a read with a long timeout may have exited.
@@ -67,37 +44,36 @@ TEST(TracerTest, PausesEndBeforeTheDeadlineIfAThreadKeepsWaking) {
   EXPECT_EQ(status.error().code, EAGAIN);
 }
 
-// A running thread can enter any call just before its interrupt.
-class RestartTest : public testing::TestWithParam<std::pair<const char*, int>> {};
+// The signal wakes the other thread, because the main thread is stopped.
+class BystanderTest : public testing::TestWithParam<std::pair<const char*, int>> {};
 
-TEST_P(RestartTest, InterruptedCallEndsAtItsTimeout) {
-  if (!arch::kCanRestartSystemCalls) GTEST_SKIP() << "the architecture cannot restart a call";
-  const auto [name, system_call] = GetParam();
+TEST_P(BystanderTest, IgnoredSignalDuringAStopEndsNoCall) {
+  const auto [name, error_code] = GetParam();
   Target target(fmt::format("exec '{}' timeout {}", BLOCKING_PROGRAM, name));
   const auto process = Process::open(target.get_pid()).value();
-  std::optional<BlockedContext> context;
-  ASSERT_TRUE(wait_until(kTestTimeout, [&, system_call = system_call] {
-    context = read_blocked_context(*process, target.get_pid());
-    return (context && context->system_call == system_call) || target.get_state() == 'Z';
+  const std::vector<pid_t> thread_ids = process->list_threads().value();
+  ASSERT_TRUE(wait_until(kTestTimeout, [&] {
+    const auto context = read_blocked_context(*process, thread_ids.back());
+    return (context && context->system_call != SYS_futex) || !process->has_thread(thread_ids.back());
   }));
-  if (target.get_state() == 'Z' && system_call == SYS_io_uring_enter) GTEST_SKIP() << "no io_uring";
+  if (!process->has_thread(thread_ids.back()) && error_code == ETIME) GTEST_SKIP() << "no io_uring";
   ThreadStop stop({.process = process,
                    .thread_id = target.get_pid(),
-                   .expected_context = context,
+                   .bystander_ids = thread_ids,
                    .max_pause = kTestTimeout});
   run_steps([&] {
     return stop.poll_state() != ThreadStop::State::kWaiting ? NextStep() : stop.get_next_poll_time();
   });
   ASSERT_EQ(stop.poll_state(), ThreadStop::State::kStopped);
+  ASSERT_EQ(kill(target.get_pid(), SIGWINCH), 0);
   stop.release();
-  EXPECT_EQ(target.read_number(), system_call == SYS_io_uring_enter ? ETIME : EAGAIN);
+  EXPECT_EQ(target.read_number(), error_code);
 }
 
-INSTANTIATE_TEST_SUITE_P(Calls, RestartTest,
-                         testing::Values(std::pair{"preadv2", SYS_preadv2},
-                                         std::pair{"pwritev2", SYS_pwritev2},
-                                         std::pair{"sendfile", SYS_sendfile}, std::pair{"splice", SYS_splice},
-                                         std::pair{"io_uring_enter", SYS_io_uring_enter}));
+INSTANTIATE_TEST_SUITE_P(Calls, BystanderTest,
+                         testing::Values(std::pair{"preadv2", EAGAIN}, std::pair{"pwritev2", EAGAIN},
+                                         std::pair{"sendfile", EAGAIN}, std::pair{"splice", EAGAIN},
+                                         std::pair{"io_uring_enter", ETIME}));
 
 }  // namespace
 }  // namespace tgfs::process

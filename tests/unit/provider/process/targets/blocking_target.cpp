@@ -25,6 +25,11 @@
 
 namespace {
 
+void spin_forever() {
+  for (const volatile bool is_running = true; is_running;) {
+  }
+}
+
 // After a first SIGUSR1, alternates between computation and short waits for any signal.
 int count_accepted_signals() {
   sigset_t signals;
@@ -117,10 +122,6 @@ int main(int /*argument_count*/, char** arguments) {
   if (mode == "execute") {
     // Only the first program writes its PID.
     if (arguments[2] == nullptr) dprintf(STDOUT_FILENO, "%d\n", getpid());
-    const auto spin_forever = [] {
-      for (const volatile bool is_running = true; is_running;) {
-      }
-    };
     std::thread(spin_forever).detach();
     std::thread([&] {
       // A read of any speed fits in some of the intervals.
@@ -138,9 +139,11 @@ int main(int /*argument_count*/, char** arguments) {
   }
 
   if (mode == "timeout") {
-    dprintf(STDOUT_FILENO, "%d\n", getpid());
-    dprintf(STDOUT_FILENO, "%d\n", wait_for_timeout(arguments[2]));
-    return 0;
+    std::thread([&] {
+      dprintf(STDOUT_FILENO, "%d\n", getpid());
+      dprintf(STDOUT_FILENO, "%d\n", wait_for_timeout(arguments[2]));
+    }).detach();
+    spin_forever();
   }
 
   if (mode == "long_reads") {
