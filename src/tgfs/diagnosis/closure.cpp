@@ -21,7 +21,7 @@ constexpr auto kHiddenWakerTexts =
                                      "threads of libraries, or threads that started or exited"});
 
 // Returns what may end the call, apart from the threads of the job's ranks.
-std::string_view find_unknown_waker(const Thread& thread, const evidence::Call& call) {
+std::string_view find_unknown_waker(const evidence::Call& call) {
   if (call.kind == CallKind::kDevice) return "the work of the device";
   if (call.kind == CallKind::kPoll) return "whether the loop gives up its tests";
   const std::string& name = call.name;
@@ -33,10 +33,10 @@ std::string_view find_unknown_waker(const Thread& thread, const evidence::Call& 
   const bool is_connecting = name.starts_with("MPI_Init") || name.starts_with("MPI_Comm_spawn") ||
                              name == "MPI_Comm_accept" || name == "MPI_Comm_connect" ||
                              name == "MPI_Comm_join";
-  return is_connecting || thread.child_index ? "the launcher, or the processes of another job" : "";
+  return is_connecting ? "the launcher, or the processes of another job" : "";
 }
 
-// Returns what may end the wait, apart from the threads of the job's ranks and of their children.
+// Returns what may end the wait, apart from the threads of the job's ranks.
 std::string_view find_unknown_waker(const evidence::Wait& wait) {
   switch (wait.kind) {
     case WaitKind::kNone:
@@ -45,17 +45,17 @@ std::string_view find_unknown_waker(const evidence::Wait& wait) {
       // Unlike `sigwait`, `pause` and `sigsuspend` return only after a handler.
       return wait.system_call == "rt_sigtimedwait" ? "a signal" : "";
     case WaitKind::kMutex:
-    case WaitKind::kFileLock: {
-      const Peer::Kind owner = wait.peer.kind;
-      const bool is_outside = owner == Peer::Kind::kUnknown || owner == Peer::Kind::kOtherHost ||
-                              owner == Peer::Kind::kOtherProcess;
-      return is_outside ? "the holder of the lock" : "";
-    }
+    case WaitKind::kFileLock:
+      return wait.peer.is_rank() || wait.peer.kind == Peer::Kind::kThread ||
+                     wait.peer.kind == Peer::Kind::kExitedThread
+                 ? ""
+                 : "the holder of the lock";
     case WaitKind::kJoin:
     case WaitKind::kGil:
     case WaitKind::kCondition:
-    case WaitKind::kChild:
       return "";
+    case WaitKind::kChild:
+      return "what ends the child";
     case WaitKind::kPipe:
       return "the processes that can open the other end of the pipe";
     case WaitKind::kSocket:
@@ -73,26 +73,16 @@ std::string_view find_unknown_waker(const evidence::Wait& wait) {
 // Returns an empty text if the thread stayed in one wait without a timeout, which only the job can end.
 std::string_view find_unknown_waker(const Thread& thread) {
   if (thread.wait.kind == WaitKind::kStopped)
-    return thread.activity == Activity::kIdle ? "" : "the program that stops and resumes it";
+    return thread.activity == Activity::kIdle && thread.wait.object != "a debugger"
+               ? ""
+               : "the program that stops and resumes it";
   if (thread.wait.timeout_ms)
     return thread.has_pending_timer ? "the expiry of a timeout" : "what ends the loop";
   const auto call = thread.wait.kind == WaitKind::kNone ? find_call(thread) : std::nullopt;
-  const std::string_view waker = call ? find_unknown_waker(thread, *call) : find_unknown_waker(thread.wait);
+  const std::string_view waker = call ? find_unknown_waker(*call) : find_unknown_waker(thread.wait);
   if (!waker.empty()) return waker;
   if (thread.activity != Activity::kIdle || thread.moved_data != Volume::kNone) return "what wakes it";
   return kHiddenWakerTexts[static_cast<size_t>(thread.hidden_waker)];
-}
-
-// No child ends a call of MPI. It may end any other wait, if only by ending a rank that has nothing to do.
-bool may_await_child(const Evidence& evidence) {
-  bool is_in_call = false;
-  for (const Thread& thread : evidence.threads) {
-    if (thread.child_index) continue;
-    const Peer::Kind peer = thread.wait.peer.kind;
-    if (peer != Peer::Kind::kUnknown && peer != Peer::Kind::kThread) return true;
-    is_in_call |= thread.wait.kind == WaitKind::kStopped || find_call(thread);
-  }
-  return !is_in_call;
 }
 
 bool awaits_lock_of_rank(const EvidenceClass& rank_class) {
@@ -100,20 +90,19 @@ bool awaits_lock_of_rank(const EvidenceClass& rank_class) {
                              [](const Thread& thread) { return thread.wait.peer.is_rank(); });
 }
 
-std::string describe_unknown_waker(const Evidence& evidence, bool includes_children) {
-  bool awaits_child = false;
-  bool has_child = false;
+std::string describe_unknown_waker(const Evidence& evidence, bool may_hold_awaited_lock) {
+  bool is_in_call = false;
   for (const Thread& thread : evidence.threads) {
-    if (thread.child_index && !includes_children) continue;
+    if (thread.child_index) continue;
     if (const std::string_view waker = find_unknown_waker(thread); !waker.empty())
       return fmt::format("{} ({})", waker, format_thread_name(thread));
-    awaits_child |= thread.wait.kind == WaitKind::kChild;
-    has_child |= thread.child_index && !thread.is_orphan;
+    is_in_call |= thread.wait.kind == WaitKind::kNone;
   }
-  if (awaits_child && !has_child) return "the awaited child";
-  const bool has_traffic =
-      evidence.traffic != Volume::kNone && evidence.threads.front().wait.kind != WaitKind::kStopped;
-  return has_traffic ? "the purpose of the traffic" : "";
+  // No child ends a call of MPI. But it may release a lock, resume its rank, or do the work of one that is
+  // idle.
+  if (evidence.threads.back().child_index && (!is_in_call || may_hold_awaited_lock))
+    return "the children and background commands";
+  return evidence.traffic != Volume::kNone && is_in_call ? "the purpose of the traffic" : "";
 }
 
 }  // namespace
@@ -137,7 +126,7 @@ std::vector<Remark> list_unknown_wakers(std::span<const EvidenceClass> classes) 
   const bool has_lock_waiter = std::ranges::any_of(classes, awaits_lock_of_rank);
   std::vector<Remark> wakers;
   for (const auto& [ranks, evidence] : classes) {
-    std::string text = describe_unknown_waker(evidence, has_lock_waiter || may_await_child(evidence));
+    std::string text = describe_unknown_waker(evidence, has_lock_waiter);
     if (!text.empty()) wakers.push_back({ranks, std::move(text)});
   }
   return wakers;

@@ -19,4 +19,4 @@ mkfifo result
 start_job 1 ./program
 sleep 1
 run_tgfs diagnose
-expect_output '^(progressing|undetermined)'
+expect_output '^progressing'

@@ -38,4 +38,4 @@ done
 start_rank 1 2 ./solver >> ready
 wait_until has_lines 2 ready
 run_tgfs diagnose job --timeout 20s
-expect_output '^(progressing|undetermined)'
+expect_output '^progressing'

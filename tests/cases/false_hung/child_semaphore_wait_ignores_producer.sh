@@ -2,7 +2,6 @@
 # The rank's script starts a producer, which copies input slowly and then posts a named semaphore. The rank runs a child that waits
 # for that semaphore. The job ends by itself, so it is not `hung`. With trigger=0 the rank itself waits.
 # packages: libopenmpi-dev openmpi-bin
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c producer << 'END'
@@ -31,4 +30,4 @@ start_session
 mpirun -n 1 bash -c './producer & ./solver; wait' > /dev/null &
 wait_until test -e ready
 run_tgfs diagnose
-expect_output '^(progressing|undetermined)'
+expect_output '^(progressing|stalled)'

@@ -33,7 +33,7 @@ for delay in 1.2 0.9 1.5; do
   run_tgfs stacks --lines  # Loads the symbols.
   (sleep $delay; kill -USR2 "$pid"; sleep 0.5; kill -USR2 "$pid") &
   run_tgfs diagnose
-  expect_output '^(progressing|undetermined)'
+  expect_output '^progressing'
   kill -KILL "$pid"
   wait $launcher_pid || true
 done

@@ -1,7 +1,6 @@
 #!/bin/bash
 # A Python rank is not `hung` while a daemon thread of an installed package polls a clock and will then end the child that the
 # main thread waits for. With trigger=0 the package is not installed.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 if ((trigger)); then package_directory=$PWD/site-packages; else package_directory=$PWD/source; fi
@@ -27,4 +26,4 @@ start_job 1 env "PYTHONPATH=$package_directory" python3 rank.py
 wait_until has_files 1 ready
 wait_until_idle
 run_tgfs diagnose
-expect_output '^(progressing|undetermined)'
+expect_output '^stalled'

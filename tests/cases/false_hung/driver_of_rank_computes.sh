@@ -31,4 +31,4 @@ if ((trigger)); then command=(python3 driver.py 1); else command=(./solver); fi
 mpirun.mpich -n 1 "${command[@]}" &
 wait_until test -e ready
 run_tgfs diagnose
-expect_output '^(progressing|undetermined)'
+expect_output '^progressing'

@@ -35,4 +35,4 @@ start_session
 mpirun.mpich -n 2 python3 driver.py &
 wait_until has_files 3 'ready.*'
 run_tgfs diagnose
-expect_output '^(progressing|undetermined)'
+expect_output '^progressing'

@@ -1,7 +1,6 @@
 #!/bin/bash
 # The rank's script copies input in the background, and then sends SIGUSR1 to the solver, whose event loop awaits that signal.
 # The job ends by itself, so it is not `hung`. With trigger=0 the solver waits in signal.pause.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 cat > solver.py << END
@@ -25,4 +24,4 @@ start_session
 start_job 1 bash rank.sh
 wait_until test -s solver.pid
 run_tgfs diagnose job
-expect_output '^(progressing|undetermined)'
+expect_output '^progressing'

@@ -42,15 +42,15 @@ int main(int argument_count, char** arguments) {
   MPI_Finalize();
 }
 END
-hung_modes=''
+wrong_modes=''
 for mode in semaphore flag; do
   mpirun.openmpi -n 3 ./program $mode > $mode.log &
   launcher_pid=$!
   wait_until has_lines 3 $mode.log
   sleep 1
   run_tgfs diagnose
-  has_output '^(progressing|undetermined)' || hung_modes+=" $mode"
+  has_output '^stalled' || wrong_modes+=" $mode"
   kill $launcher_pid
   wait $launcher_pid || true
 done
-expect_equal 'modes that are hung' '' "$hung_modes"
+expect_equal 'modes that are not stalled' '' "$wrong_modes"

@@ -38,5 +38,5 @@ run_tgfs diagnose
 diagnosis=$(head -2 <<< "$output")
 run_command timeout 15 tgfs watch --after 4s
 (($(read_match_count) > initial_count)) || fail_case "setup: match_count did not grow from $initial_count"
-[[ $diagnosis =~ ^(progressing|undetermined) && $exit_status != 4 ]] ||
+[[ $diagnosis =~ ^progressing && $exit_status != 4 ]] ||
   fail_case "expected no hung verdict, got exit status $exit_status of watch and the diagnosis: $diagnosis"

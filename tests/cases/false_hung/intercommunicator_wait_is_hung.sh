@@ -37,4 +37,4 @@ job_name=$(tgfs ls jobs | sort | head -1)
 ((!trigger)) || "$CASE_CONDA_PREFIX/bin/mpiexec.hydra" -n 1 ./solver "$(readlink port)" &
 wait_until test -e started
 run_tgfs diagnose "$job_name"
-expect_output '^(progressing|undetermined)'
+expect_output '^stalled'

@@ -28,4 +28,4 @@ start_session
 run_command timeout 12 tgfs watch --after 4s
 expect_status 124
 run_tgfs diagnose
-expect_output '^(progressing|undetermined)'
+expect_output '^progressing'

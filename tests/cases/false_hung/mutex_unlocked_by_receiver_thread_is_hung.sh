@@ -36,4 +36,4 @@ start_job 2 ./program
 wait_until test -e ready
 start_session
 run_tgfs diagnose job
-expect_output '^(progressing|undetermined), '
+expect_output '^progressing, '

@@ -37,4 +37,4 @@ launcher_pid=$!
 wait_until test -e ready
 start_session
 run_tgfs diagnose
-expect_output '^(progressing|undetermined), '
+expect_output '^progressing, '

@@ -16,4 +16,4 @@ END
 start_job 1 ./program
 start_session
 run_tgfs diagnose --cut '^P?MPI_'
-expect_output '^(progressing|undetermined)'
+expect_output '^progressing'

@@ -40,12 +40,12 @@ open("listening", "w")
 connections = [server.accept() for _ in range(9)]' &
 wait_until has_files 1 listening
 start_session
-hung_modes=''
+wrong_modes=''
 for job_name in asyncio child socket; do
   start_job 1 python3 rank.py $job_name $trigger
   wait_until has_files 1 "ready.${rank_pids[-1]}"
   wait_until_idle
   run_tgfs diagnose $job_name
-  has_output '^(progressing|undetermined)' || hung_modes+=" $job_name"
+  has_output '^stalled' || wrong_modes+=" $job_name"
 done
-expect_equal 'modes that are hung' '' "$hung_modes"
+expect_equal 'modes that are not stalled' '' "$wrong_modes"

@@ -17,6 +17,6 @@ wait_until_idle
 start_session
 run_tgfs read jobs/job/@all/registers
 run_tgfs diagnose
-expect_output '^undetermined'
+expect_output '^stalled'
 run_tgfs read jobs/job/@all/wait
 reject_output 'futex|nanosleep'

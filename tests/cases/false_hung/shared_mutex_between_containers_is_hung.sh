@@ -37,4 +37,4 @@ start_job 2 "${container[@]}" ./solver
 wait_until test -e ready
 start_session
 run_tgfs diagnose job
-expect_output '^(progressing|undetermined)'
+expect_output '^progressing'

@@ -37,4 +37,4 @@ initial_byte_count=$(count_received_bytes)
 run_tgfs diagnose
 byte_count=$(($(count_received_bytes) - initial_byte_count))
 ((byte_count > 4000)) || fail_case "setup: only $byte_count bytes arrived during the diagnosis"
-has_output '^(progressing|undetermined)' || fail_case "$byte_count bytes arrived during the diagnosis, but got: $output"
+has_output '^progressing' || fail_case "$byte_count bytes arrived during the diagnosis, but got: $output"

@@ -26,4 +26,4 @@ start_session
 python3 receiver.py $trigger > received &
 wait_until test -s received
 run_tgfs diagnose job
-expect_output '^(progressing|undetermined), '
+expect_output '^progressing, '

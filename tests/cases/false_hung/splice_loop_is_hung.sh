@@ -22,4 +22,4 @@ cksum channel &
 start_job 1 ./program
 wait_until has_files 1 ready
 run_tgfs diagnose job
-expect_output '^(progressing|undetermined)'
+expect_output '^progressing'

@@ -28,4 +28,4 @@ compile_c program -g "$library_directory/libscheduler.so" <<< 'int main(void) { 
 start_job 1 ./program
 wait_until_idle
 run_tgfs diagnose
-expect_output '^(progressing|undetermined)'
+expect_output '^stalled'

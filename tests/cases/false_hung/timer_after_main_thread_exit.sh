@@ -25,4 +25,4 @@ start_job 1 ./program
 wait_until_idle
 start_session
 run_tgfs diagnose
-expect_output '^undetermined'
+expect_output '^stalled'

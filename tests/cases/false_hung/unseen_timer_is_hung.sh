@@ -31,12 +31,12 @@ int main(int argument_count, char** arguments) {
 }
 END
 start_session
-hung_modes=''
+wrong_modes=''
 for job_name in cpu_timer mutex; do
   start_job 1 ./program $job_name
   sleep 1
   run_tgfs diagnose $job_name
-  has_output '^(progressing|undetermined)' || hung_modes+=" $job_name"
+  has_output '^stalled' || wrong_modes+=" $job_name"
   kill "${rank_pids[-1]}"
 done
-expect_equal 'modes that are hung' '' "$hung_modes"
+expect_equal 'modes that are not stalled' '' "$wrong_modes"

@@ -1,7 +1,6 @@
 #!/bin/bash
-# A rank waits for a FIFO that nobody opens, beside a thread that only counts. The job is `hung`.
+# A rank waits for a FIFO that nobody opens, beside a thread that only counts. The job is `stalled`.
 # With trigger=0 there is no such thread.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 -DHAS_THREAD=$trigger << 'END'
@@ -22,4 +21,5 @@ mkfifo input
 start_job 1 ./program > log
 wait_until has_files 1 ready
 run_tgfs diagnose
-expect_output '^hung'
+expect_output '^stalled'
+expect_output '^Suspect 1  \[1 rank: 0\]'

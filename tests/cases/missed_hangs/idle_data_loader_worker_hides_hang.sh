@@ -22,5 +22,5 @@ done
 wait_until has_files 2 'ready.*'
 wait_until_idle
 start_session
-run_command timeout 25 tgfs watch --after 6s
-expect_status 4
+run_command timeout 25 tgfs watch --exit-on stalled --after 6s
+expect_status 5

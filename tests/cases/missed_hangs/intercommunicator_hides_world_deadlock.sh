@@ -1,9 +1,8 @@
 #!/bin/bash
 # The only job, of MPICH 5 over OFI, has an idle intercommunicator between its own two ranks. Both ranks wait for a message
-# on MPI_COMM_WORLD, so the job is `hung`. trigger=0 omits the intercommunicator.
+# on MPI_COMM_WORLD, so the job is `stalled`. trigger=0 omits the intercommunicator.
 # MPIR_CVAR_NOLOCAL selects the transport of ranks on different hosts.
 # conda: mpich=5
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 export MPIR_CVAR_NOLOCAL=1 MPIR_CVAR_CH4_NETMOD=ofi FI_PROVIDER=tcp FI_TCP_IFACE=lo
@@ -28,4 +27,5 @@ start_session
 "$CASE_CONDA_PREFIX/bin/mpiexec.hydra" -n 2 ./solver &
 wait_until has_files 2 'ready.*'
 run_tgfs diagnose
-expect_output '^hung'
+expect_output '^stalled'
+expect_output '^Suspect 1  \[2 ranks: 0-1\]'

@@ -1,8 +1,7 @@
 #!/bin/bash
-# A rank starts a monitor in the background, and enters an endless loop. The job is `hung`.
+# A rank starts a monitor in the background, and enters an endless loop. The job is `stalled`.
 # With trigger=0 there is no monitor.
 # packages: procps
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 -DHAS_MONITOR=$trigger << 'END'
@@ -16,4 +15,5 @@ END
 start_job 1 ./program
 wait_until has_files 1 ready
 run_tgfs diagnose
-expect_output '^hung'
+expect_output '^stalled'
+expect_output '^Suspect 1  \[1 rank: 0\]'

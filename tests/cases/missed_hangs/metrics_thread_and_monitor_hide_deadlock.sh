@@ -1,7 +1,6 @@
 #!/bin/bash
 # Two ranks await each other's message. Each has left a monitor in the background, and has a thread that awaits the commands of
-# an idle server outside the job. The job is `hung`. trigger=0 omits the thread.
-# expected_failure: race
+# an idle server outside the job. The job is `stalled`. trigger=0 omits the thread.
 . "$CASE_COMMON"
 trigger=1
 python3 -c 'import signal, socket; server = socket.create_server(("127.0.0.1", 5556)); open("serving", "w"); signal.pause()' &
@@ -26,4 +25,5 @@ start_rank 1 2 python3 program.py $trigger
 wait_until test -e ready
 start_session
 run_tgfs diagnose
-expect_output '^hung'
+expect_output '^stalled'
+expect_output '^Suspect 1  \[2 ranks: 0-1\]'

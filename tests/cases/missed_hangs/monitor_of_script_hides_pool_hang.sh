@@ -12,5 +12,5 @@ END
 start_job 1 bash rank.sh
 wait_until test -e ready
 wait_until_idle
-run_tgfs watch job --after 2s
-expect_status 4
+run_tgfs watch --exit-on stalled job --after 2s
+expect_status 5

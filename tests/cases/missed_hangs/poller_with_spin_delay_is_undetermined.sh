@@ -1,8 +1,7 @@
 #!/bin/bash
 # Rank 1 only tests for a message that never comes, with a spin delay of microseconds between two tests. Each diagnosis
-# is `hung`. With trigger=0 there is no delay.
+# is `stalled`. With trigger=0 there is no delay.
 # packages: libmpich-dev mpich procps
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 export trigger
@@ -34,5 +33,6 @@ mpirun.mpich -n 2 ./solver &
 wait_until has_files 2 'ready.*'
 for _ in 1 2; do
   run_tgfs diagnose
-  expect_output '^hung'
+  expect_output '^stalled'
+  expect_output '^Suspect 1  \[1 rank: 1\]'
 done

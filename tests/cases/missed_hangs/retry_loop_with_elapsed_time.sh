@@ -23,4 +23,4 @@ END
 start_job 1 ./program
 start_session
 run_tgfs diagnose
-expect_output '^(undetermined|hung)'
+expect_output '^stalled'

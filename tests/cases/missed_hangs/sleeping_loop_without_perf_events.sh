@@ -1,7 +1,6 @@
 #!/bin/bash
-# A rank polls for a file that never appears, and perf_event_open is refused. The job is `hung`.
+# A rank polls for a file that never appears, and perf_event_open is refused. The job is `stalled`.
 # With trigger=0 it is allowed.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c refuse_perf_events << 'END'
@@ -29,4 +28,5 @@ if ((trigger)); then ./refuse_perf_events tgfs up; else start_session; fi
 start_job 1 ./program
 wait_until has_files 1 ready
 run_tgfs diagnose
-expect_output '^hung'
+expect_output '^stalled'
+expect_output '^Suspect 1  \[1 rank: 0\]'

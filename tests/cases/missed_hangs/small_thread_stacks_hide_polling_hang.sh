@@ -1,6 +1,5 @@
 #!/bin/bash
-# Four threads with stacks of 32 KiB poll for a file that never appears. The job is `hung`. trigger=0 uses stacks of 1 MiB.
-# expected_failure: race
+# Four threads with stacks of 32 KiB poll for a file that never appears. The job is `stalled`. trigger=0 uses stacks of 1 MiB.
 . "$CASE_COMMON"
 trigger=1
 start_session
@@ -20,4 +19,5 @@ END
 start_job 1 ./poller
 wait_until test -e ready
 run_tgfs diagnose job
-expect_output '^hung'
+expect_output '^stalled'
+expect_output '^Suspect 1  \[1 rank: 0\]'

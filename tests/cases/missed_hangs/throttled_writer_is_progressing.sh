@@ -68,4 +68,4 @@ poll_until 90 is_writer_blocked
 echo "rank 0 sleeps in $(< "/proc/$writer_pid/wchan")"
 run_tgfs diagnose
 expect_equal 'setup: bytes written by rank 0' "$initial_counts" "$(count_written_bytes)"
-expect_output '^(hung|undetermined)'
+expect_output '^stalled'

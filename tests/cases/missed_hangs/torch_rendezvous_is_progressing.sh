@@ -21,4 +21,4 @@ done
 wait_until has_files 1 ready
 wait_until eval '[[ $(ss -Ht sport = 29500) ]]'
 run_tgfs diagnose
-expect_output '^(hung|undetermined)'
+expect_output '^stalled'

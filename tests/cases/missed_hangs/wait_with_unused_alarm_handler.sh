@@ -1,7 +1,6 @@
 #!/bin/bash
-# A rank that handles SIGALRM but has set no alarm waits for a FIFO that nobody opens. The job is `hung`.
+# A rank that handles SIGALRM but has set no alarm waits for a FIFO that nobody opens. The job is `stalled`.
 # With trigger=0 it has no handler.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 -DHAS_HANDLER=$trigger << 'END'
@@ -18,4 +17,5 @@ mkfifo input
 start_job 1 ./program
 wait_until has_files 1 ready
 run_tgfs diagnose
-expect_output '^hung'
+expect_output '^stalled'
+expect_output '^Suspect 1  \[1 rank: 0\]'

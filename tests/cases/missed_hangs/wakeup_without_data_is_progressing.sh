@@ -25,4 +25,4 @@ start_session
 start_job 2 ./program
 sleep 1
 run_tgfs diagnose
-expect_output '^(hung|undetermined)'
+expect_output '^stalled'

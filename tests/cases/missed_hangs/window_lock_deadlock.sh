@@ -26,5 +26,5 @@ wait_until has_lines 4 log
 start_session
 for _ in 1 2 3; do
   run_tgfs diagnose
-  expect_output '^(hung|undetermined)'
+  expect_output '^stalled'
 done

@@ -1,18 +1,16 @@
 #!/bin/bash
-# The node server is paused during `tgfs diagnose`, just after it has duplicated the socket on which a rank waits. The rank
-# then closes the socket, and its peer sees the end. With trigger=0 the node server continues first.
-# expected_failure: race
+# A duplicate of the socket on which a rank waits would delay its release for as long as the node server is paused.
+# `tgfs diagnose` makes none.
 . "$CASE_COMMON"
-trigger=1
-compile_c pause_after_duplication.so -shared -fPIC << 'END'
+compile_c record_duplication.so -shared -fPIC << 'END'
 #include <dlfcn.h>
+#include <fcntl.h>
 #include <sys/syscall.h>
 static long (*call_next)(long, ...);
 long syscall(long number, long first, long second, long third, long fourth, long fifth, long sixth) {
-  static int has_paused;
   if (!call_next) call_next = dlsym(RTLD_NEXT, "syscall");
   long result = call_next(number, first, second, third, fourth, fifth, sixth);
-  if (number == SYS_pidfd_getfd && result >= 0 && !has_paused++) raise(19);  // SIGSTOP. <signal.h> would declare `syscall`.
+  if (number == SYS_pidfd_getfd) creat("/tmp/case/duplicated", 0600);
   return result;
 }
 END
@@ -27,10 +25,9 @@ signal.signal(signal.SIGUSR1, lambda *_: (own_end.close(), signal.pause()))
 open("ready", "w").close()
 own_end.recv(1)'
 wait_until test -e ready
-LD_PRELOAD=$PWD/pause_after_duplication.so start_session
-node_pid=$(get_daemon_pid login)
-tgfs diagnose &
-wait_until has_states T "$node_pid"
-((trigger)) || kill -CONT "$node_pid"
+LD_PRELOAD=$PWD/record_duplication.so start_session
+run_tgfs diagnose
+expect_output '^stalled'
+[[ ! -e duplicated ]] || fail_case 'the node server has called pidfd_getfd'
 kill -USR1 "${rank_pids[0]}"
-poll_until 1 test -e is_closed || fail_case 'the socket is still open'
+wait_until test -e is_closed

@@ -119,6 +119,10 @@ void ProcessObserver::count_exited_work(const Process& process) {
   const auto max_live_time = sum_thread_cpu_times(process);
   first_child_fault_count_ = std::min(first_child_fault_count_, stat->child_page_fault_count);
   has_reaped_child_ = stat->child_page_fault_count > first_child_fault_count_;
+  const uint64_t written_count =
+      parse_leading_number(find_field(process.read_file("io").value_or(""), "wchar").value_or(""));
+  first_written_byte_count_ = std::min(first_written_byte_count_, written_count);
+  written_byte_count_ = written_count - first_written_byte_count_;
   if (!min_live_time || !max_live_time) return;
   const Duration total_time = std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec) +
                               std::chrono::milliseconds(stat->child_cpu_ticks * 1000 / sysconf(_SC_CLK_TCK));
@@ -288,7 +292,9 @@ evidence::Evidence ProcessObserver::describe_process() const {
     // The times of children are known in ticks of 10 ms.
     const Duration min_time =
         std::max<Duration>(duration_ * kMinExitedCpuPercent / 100, std::chrono::milliseconds(50));
-    evidence.unlisted_work = exited_cpu_time_ >= min_time ? Volume::kBulk : Volume::kLittle;
+    const bool has_written =
+        classify_volume(written_byte_count_ / kBackgroundByteWeight, duration_) == Volume::kBulk;
+    evidence.unlisted_work = exited_cpu_time_ >= min_time || has_written ? Volume::kBulk : Volume::kLittle;
   }
 
   // Another thread's messages are no evidence about the main thread.

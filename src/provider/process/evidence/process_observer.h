@@ -57,6 +57,8 @@ class ProcessObserver {
   Duration first_exited_cpu_time_ = Duration::max();  // An upper bound.
   Duration exited_cpu_time_{};                        // A lower bound of its growth.
   uint64_t first_child_fault_count_ = UINT64_MAX;
+  uint64_t first_written_byte_count_ = UINT64_MAX;
+  uint64_t written_byte_count_ = 0;  // Since then, also by reaped children.
   bool has_reaped_child_ = false;
   bool has_new_thread_ = false;
   bool has_timer_ = false;

@@ -98,7 +98,6 @@ HiddenWaker find_hidden_waker(const ThreadSample& sample, const evidence::Thread
   // A mutex that its owner locks again can serve as a semaphore, which a handler unlocks.
   const bool is_interruptible =
       (kind == WaitKind::kCondition && !is_pool_wait) || kind == WaitKind::kFileLock ||
-      kind == WaitKind::kChild ||
       thread.wait.peer == evidence::Peer{evidence::Peer::Kind::kThread, thread.index};
   // The handler of an alarm can leave any wait with `longjmp`.
   uint64_t waking_signals = is_interruptible ? ~kRuntimeSignals : get_signal_bit(SIGALRM);
@@ -208,7 +207,10 @@ void ThreadTracker::add_round(uint32_t round, std::span<const ThreadSample> samp
   last_time_ = last_sample.time;
   last_round_ = round;
   size_t new_state_count = 0;
+  const uint64_t computing_count = computing_count_;
   for (const ThreadSample& sample : samples) new_state_count += add_sample(round, sample) ? 1 : 0;
+  computing_round_count_ +=
+      static_cast<double>(computing_count_ - computing_count) / static_cast<double>(samples.size());
   has_computed_round_ |= new_state_count >= kMinNewStateCount;
 }
 
@@ -308,7 +310,8 @@ bool ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
   }
   if (locations_.size() < kMaxLoopLocationCount) locations_.insert(thread.location);
   // A loop is shown where it polls or waits.
-  if ((!is_computing && !is_waking) || (is_busy() && !has_polled()) || shown_thread_.frames.empty())
+  if ((!is_computing && !is_waking) || (2 * computing_count_ > sample_count_ && !has_polled()) ||
+      shown_thread_.frames.empty())
     shown_thread_ = std::move(thread);
   return is_new_state;
 }

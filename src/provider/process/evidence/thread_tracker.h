@@ -81,7 +81,6 @@ class ThreadTracker {
 
   evidence::Thread describe_thread(const ThreadContext& context) const;
   bool has_run() const { return running_count_ > 0 || counters_.wake_count > first_counters_.wake_count; }
-  bool has_computed() const { return computing_count_ > 0; }
   bool has_polled() const { return !poll_frame_.empty(); }
   bool is_in_call() const { return blocking_call_count_ == sample_count_; }
   bool is_library_thread() const { return shown_thread_.is_library_thread; }
@@ -100,9 +99,10 @@ class ThreadTracker {
   bool add_sample(uint32_t round, const ThreadSample& sample);
   void record_transfer(const ThreadSample& sample, const ThreadCounters& counters);
   evidence::Activity classify_activity(const ThreadContext& context) const;
-  bool is_busy() const { return 2 * computing_count_ > sample_count_; }
+  bool is_busy() const { return 2 * computing_round_count_ > round_count_; }
 
   uint32_t round_count_ = 0;
+  double computing_round_count_ = 0;   // Each round adds the part of its samples that computed.
   uint32_t transfer_round_count_ = 0;  // In which one call moved data that no counter shows.
   uint64_t awaited_byte_count_ = 0;    // The growth of MeasuredWait::byte_count.
   TimePoint first_time_;

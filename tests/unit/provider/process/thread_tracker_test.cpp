@@ -120,6 +120,14 @@ TEST(ThreadTrackerTest, ActivityOfEachKindOfLoop) {
     EXPECT_EQ(track_thread(sample_count, make_sample).activity, activity) << name;
 }
 
+TEST(ThreadTrackerTest, ManySamplesOfOneRoundDoNotMakeAThreadBusy) {
+  ThreadTracker tracker;
+  tracker.add_round(0, std::vector(32, make_computing_sample(0)), {});
+  for (const uint32_t round : {1, 2})
+    tracker.add_round(round, std::vector{make_blocked_sample("read", WaitKind::kPipe)}, {});
+  EXPECT_EQ(tracker.describe_thread(kContext).activity, Activity::kRepeats);
+}
+
 TEST(ThreadTrackerTest, WakesOfAThrottledWriterAreNoTransfer) {
   for (const bool is_throttled : {false, true}) {
     const auto make_sample = [](auto, auto) { return make_blocked_sample("write", WaitKind::kFile); };
