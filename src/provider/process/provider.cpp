@@ -159,7 +159,13 @@ class ProcfsProvider : public RealProcessProvider {
   }
 
   Result<std::vector<std::string>> end_stops(StopPolicy policy) override {
-    return state_->controller.end_stops(policy);
+    std::vector<std::string> paths;
+    const auto end_once = [&] {
+      return state_->controller.end_stops(policy).map([&](auto unresolved_paths) { paths = unresolved_paths; });
+    };
+    return state_->command_retrier.run_command(state_->modules, /*awaits_reads=*/true, end_once).map([&] {
+      return paths;
+    });
   }
   void set_stop_identity(const StopHolder& identity) override { state_->controller.set_identity(identity); }
 
