@@ -161,7 +161,8 @@ class ProcfsProvider : public RealProcessProvider {
   Result<std::vector<std::string>> end_stops(StopPolicy policy) override {
     std::vector<std::string> paths;
     const auto end_once = [&] {
-      return state_->controller.end_stops(policy).map([&](auto unresolved_paths) { paths = unresolved_paths; });
+      return state_->controller.end_stops(policy).map(
+          [&](auto unresolved_paths) { paths = unresolved_paths; });
     };
     return state_->command_retrier.run_command(state_->modules, /*awaits_reads=*/true, end_once).map([&] {
       return paths;

@@ -28,7 +28,7 @@ Status send_command(client::Session& session, const std::string& control_path, s
   }
   if (is_confirmed) return {};
   tools::print_problems(report->problems);
-  return make_error(EIO, "'{}' was not confirmed for these ranks", command);
+  return make_error(EIO, "'{}' was not confirmed for these ranks", command.substr(0, command.find(' ')));
 }
 
 }  // namespace
@@ -43,7 +43,7 @@ Result<bool> run_with_job_stopped(client::Session& session, const std::string& s
     take_snapshot();  // It names the cause.
     return true;
   }
-  std::ignore = session.share_with_children();  // A front end of 0.3.0 neither knows nor needs it.
+  std::ignore = session.share_with_children();
   const auto get_control_path = [&](std::string_view timeout) {
     return fmt::format("{}/@all:format=json:timeout={}/ctl", *group, timeout);
   };
@@ -54,25 +54,30 @@ Result<bool> run_with_job_stopped(client::Session& session, const std::string& s
       return send_command(own_session, get_control_path(timeout), command);
     });
   };
+  // Other clients of a named group share its unnamed leases.
+  const std::string lease_name =
+      fmt::format("stacks-{}-{}", getpid(), Clock::now().time_since_epoch().count());
+  const std::string renew_command = fmt::format("renew {} {}", kLeaseDuration, lease_name);
   Status renewed;
   const auto renew_lease = [&] {
     // The leases of a suspended tool expire, which the next `renew` or the `release` reports.
     if (is_process_stopped(getppid())) return;
-    const Status status = send_from_child(kRenewalTimeout, fmt::format("renew {}", kLeaseDuration));
+    const Status status = send_from_child(kRenewalTimeout, renew_command);
     if (renewed) renewed = status;
   };
   const auto cleanup = CleanupProcess::start(
-      [&] { return send_from_child(options.timeout, "release").and_then([&] { return renewed; }); },
+      [&] {
+        return send_from_child(options.timeout, "release " + lease_name).and_then([&] { return renewed; });
+      },
       {renew_lease, kRenewalInterval});
   if (!cleanup) return forward_error(cleanup);
-  const Status stopped =
-      send_command(session, get_control_path(options.timeout), fmt::format("stop_for {}", kLeaseDuration));
+  const Status stopped = send_command(session, get_control_path(options.timeout),
+                                      fmt::format("stop_for {} {}", kLeaseDuration, lease_name));
   if (!stopped) print_diagnostic(stopped.error().message);
   take_snapshot();
-  // Unlike `release`, this fails if another client has resumed a rank and stopped it again.
+  // Names the ranks that may have run meanwhile, which the cleanup process cannot pass on.
   const Status held = stopped.and_then([&] {
-    return send_command(session, get_control_path(kRenewalTimeout), fmt::format("renew {}", kLeaseDuration),
-                        &unconfirmed_sets);
+    return send_command(session, get_control_path(kRenewalTimeout), renew_command, &unconfirmed_sets);
   });
   if (stopped && !held) print_diagnostic(held.error().message);
   return (*cleanup)->finish() && held;

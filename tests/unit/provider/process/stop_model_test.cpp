@@ -85,7 +85,8 @@ struct World {
     was_run_by_debugger |= kernel.debugger == Kernel::Debugger::kContinuing;
     kernel.deliver_signal();
     // Before the marker, the delivered SIGSTOP of another program cannot be told from that of tgfs.
-    is_proof_void |= had_process_stop && !kernel.has_process_stop && has_unconfirmed_entry();
+    is_proof_void |= had_process_stop && !kernel.has_process_stop && has_unconfirmed_entry() &&
+                     (sender != 0 || std::ranges::any_of(entry.holders, &StopHolder::is_lease));
   }
 
   // A watchdog does not read the state. With `is_cut_short`, the caller dies between its two effects.
