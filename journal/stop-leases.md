@@ -1,5 +1,7 @@
 # Stops that end by themselves
 
+The ownership of stops and the record that this entry describes were replaced: see [stop-table.md](stop-table.md).
+
 ## Problem
 
 `tgfs stacks --stop` relied on one `resume`. A node server that was paused for 4 s missed it, and its ranks stayed

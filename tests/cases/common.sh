@@ -138,8 +138,6 @@ is_daemon_absent() { [[ $(get_daemon_field "$1" state) != up ]]; }
 # Each returns when the front end has noticed the fault.
 kill_daemon() { kill -KILL "$(get_daemon_pid "$1")"; wait_until is_daemon_absent "$1"; }
 pause_daemon() { kill -STOP "$(get_daemon_pid "$1")"; wait_until is_daemon_absent "$1"; }
-# Usage: has_no_hold SERVER_PID PID. A node server locks /proc/PID/fd while it holds a stop.
-has_no_hold() { [[ -z $(find "/proc/$1/fd" -lname "/proc/$2/fd" 2> /dev/null || true) ]]; }
 # Usage: get_memory_mib PID FIELD, where FIELD is VmRSS or VmHWM.
 get_memory_mib() { awk -v field="$2:" '$1 == field {print int($2 / 1024)}' "/proc/$1/status"; }
 
