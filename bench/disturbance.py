@@ -46,7 +46,7 @@ def main() -> None:
         mount.mkdir()
         source = Path(__file__).with_name("disturbance_target.c")
         subprocess.run(["gcc", "-g", "-O1", "-pthread", "-o", program, source], check=True)
-        for wrapper in ([], WITHOUT_PERF_EVENTS):
+        for wrapper in (list[str](), WITHOUT_PERF_EVENTS):
             file_names = ["stack"] if wrapper else ["stack", "variables"]
             command = [*wrapper, arguments.tgfs, "up", "--mount", str(mount)]
             subprocess.run(command, check=True, stdout=subprocess.DEVNULL)

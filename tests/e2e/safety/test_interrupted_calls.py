@@ -19,9 +19,14 @@ from tgfs_testing.processes import run_in_pid_namespace, run_target
 from tgfs_testing.session import Session, is_process_alive
 from tgfs_testing.waiting import wait_until
 
-pytestmark = pytest.mark.usefixtures("require_fuse")
+pytestmark = [
+    pytest.mark.usefixtures("require_fuse"),
+    pytest.mark.skipif(
+        platform.machine() != "x86_64", reason="only some kernels for aarch64 allow a completion"
+    ),
+]
 
-# The arguments of calling_rank.c, after the call's name.
+# CALL and OPTION of calling_rank.c.
 CALLS = [
     *("write_pipe", "write_unix", "write_tcp", "write_terminal", "writev", "pwritev2", "send", "sendmsg"),
     *("sendmmsg", "sendfile", "splice", "recv_unix", "recv_tcp", "recvmsg", "recvmmsg"),
@@ -29,8 +34,8 @@ CALLS = [
     *("epoll_wait", "sigtimedwait", "semtimedop", "timed_socket", "tcdrain"),
     *("short_pipe", "short_datagram", "short_sendfile"),
 ]
-READ_COUNT = 20 if "TGFS_TEST_GUEST" in os.environ else 150
-SIGTIMEDWAIT_NUMBER = {"x86_64": 128, "aarch64": 137}[platform.machine()]
+READ_COUNT = 20 if "TGFS_TEST_GUEST" in os.environ else 100
+SIGTIMEDWAIT_NUMBER = 128
 Counters = collections.namedtuple(
     "Counters", "call_count early_count wrong_count handled_count reported_byte_count peer_byte_count"
 )

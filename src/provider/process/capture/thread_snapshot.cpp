@@ -33,6 +33,7 @@ constexpr Duration kSampleDelay = 150us;
 constexpr Duration kSamplePollInterval = 60us;
 // A thread whose timer has not fired in this much CPU time is interrupted.
 constexpr Duration kMaxKernelCpuTime = 50ms;
+constexpr Duration kMaxAwaitedSleep = 5ms;
 // A thread in a blocking transfer sleeps more often.
 constexpr Duration kMinCpuTimeWithoutSleep = 3ms;
 // How often a running thread's signal mask is read before the timer first sends it a signal.
@@ -272,7 +273,7 @@ Result<bool> SnapshotTaker::start_stop(int signal_number) {
       .needs_vector_registers = options.keeps_registers,
       .max_pause = max_pause,
       // The exit of a child that was just forked could coincide with that of a tracer that gives up.
-      .max_sleep = options.awaits_wakeup || has_bystanders_ ? max_pause / 4 : Duration()});
+      .max_sleep = options.awaits_wakeup || has_bystanders_ ? kMaxAwaitedSleep : Duration()});
   return false;
 }
 

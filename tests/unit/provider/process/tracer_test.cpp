@@ -48,6 +48,7 @@ TEST(TracerTest, PausesEndBeforeTheDeadlineIfAThreadKeepsWaking) {
 class BystanderTest : public testing::TestWithParam<std::pair<const char*, int>> {};
 
 TEST_P(BystanderTest, IgnoredSignalDuringAStopEndsNoCall) {
+  if (!arch::kCanAlwaysCompleteCalls) GTEST_SKIP() << "the kernel may not show the call's first argument";
   const auto [name, error_code] = GetParam();
   Target target(fmt::format("exec '{}' timeout {}", BLOCKING_PROGRAM, name));
   const auto process = Process::open(target.get_pid()).value();
