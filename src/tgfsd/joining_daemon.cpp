@@ -1,6 +1,5 @@
 #include "tgfsd/joining_daemon.h"
 
-#include "base/common/isolated_fork.h"
 #include "provider/exports/temporary_name.h"
 #include "runtime/session/session_key.h"
 #include "tgfsd/runtime.h"
@@ -120,8 +119,6 @@ void run_relay(const DaemonSettings& settings, ReadinessCallback on_readiness) {
 
 void run_node_server(const DaemonSettings& settings, ProcessProvider& provider, const NodeFiles& files,
                      ReadinessCallback on_readiness) {
-  if (!files.exports.empty())
-    std::ignore = prepare_isolated_forks();  // After a failure, the first fork tries again.
   JoiningDaemon daemon(settings, std::move(on_readiness));
   DaemonRuntime& runtime = daemon.get_runtime();
   provider.prepare_first_request();

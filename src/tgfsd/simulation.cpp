@@ -10,6 +10,7 @@
 #include "tgfsd/simulation_plan.h"
 #include "tgfsd/supervisor.h"
 #include "tgfsd/working_set.h"
+#include "base/common/isolated_fork.h"
 
 namespace tgfs {
 namespace {
@@ -88,6 +89,8 @@ struct Simulation {
       start_relay_log(own_settings);
       run_relay(own_settings, on_readiness);
     }
+    // A simulated node forks only for a plug-in. After a failure, the first fork tries again.
+    if (!files.exports.empty() && own_settings.config.plugins) std::ignore = prepare_isolated_forks();
     run_node_server(own_settings, *create_simulated_provider(workload, daemon.node_index), files,
                     on_readiness);
   }

@@ -2,7 +2,6 @@
 # A simulation with an export starts with 1.5 PIDs for each node, as one without an export does (trigger=0).
 # The user ID is unique to this case, because RLIMIT_NPROC counts all processes of a user.
 # user: root
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 directory=$(mktemp -d /tmp/simulation.XXXX)
