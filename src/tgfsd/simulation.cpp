@@ -4,13 +4,13 @@
 #include <map>
 #include <span>
 
+#include "base/common/isolated_fork.h"
 #include "runtime/session/host_logs.h"
 #include "runtime/transport/tls_negotiation.h"
 #include "tgfsd/allocator.h"
 #include "tgfsd/simulation_plan.h"
 #include "tgfsd/supervisor.h"
 #include "tgfsd/working_set.h"
-#include "base/common/isolated_fork.h"
 
 namespace tgfs {
 namespace {

@@ -3,11 +3,15 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/common/address_space_limit.h"
+
 namespace tgfs {
 namespace {
 
 constexpr uint64_t kMaxHeadroomDivisor = 9;
 constexpr uint64_t kGrowthStepBytes = uint64_t{8} << 20;
+// A smaller reservation may be that of a control operation, and is never refused for `ulimit -v`.
+constexpr uint64_t kMinProbedBytes = uint64_t{64} << 10;
 
 double to_mebibytes(uint64_t byte_count) { return static_cast<double>(byte_count) / (1 << 20); }
 
@@ -57,6 +61,13 @@ Status MemoryBudget::grow_reservation(uint64_t old_size, uint64_t new_size, Memo
   const uint64_t available_bytes = limit_bytes_ - std::min(min_headroom + 2 * new_size, max_headroom);
   uint64_t used_bytes = used_bytes_;
   while (used_bytes - old_size + new_size <= available_bytes) {
+    // Reserved memory may not be allocated yet, so all of it must fit again.
+    if (on_growth_ && use != MemoryUse::kAny && growth_bytes_ + new_size - old_size >= kGrowthStepBytes &&
+        new_size >= kMinProbedBytes && !has_free_address_space(used_bytes - old_size + new_size)) {
+      return make_error(ENOMEM,
+                        "{} lacks the address space for {:.1f} MiB more; select less, or raise `ulimit -v`",
+                        daemon_name_, to_mebibytes(new_size - old_size));
+    }
     if (!used_bytes_.compare_exchange_weak(used_bytes, used_bytes - old_size + new_size)) continue;
     evict_excess();
     if (on_growth_ && (growth_bytes_ += new_size - old_size) >= kGrowthStepBytes) {

@@ -1,8 +1,5 @@
 #include "base/common/thread_pool.h"
 
-#include <sys/mman.h>
-#include <sys/resource.h>
-
 #include <pthread.h>
 
 #include <algorithm>
@@ -13,23 +10,10 @@
 #include <thread>
 #include <vector>
 
+#include "base/common/address_space_limit.h"
 #include "base/common/event_count.h"
 
 namespace tgfs {
-namespace {
-
-// Under `ulimit -v`, the stacks of threads must not take the last of the address space: a failed allocation
-// ends the process.
-void check_address_space() {
-  constexpr size_t kMinFreeBytes = size_t{16} << 20;
-  if (rlimit limit{}; getrlimit(RLIMIT_AS, &limit) != 0 || limit.rlim_cur == RLIM_INFINITY) return;
-  void* const probe =
-      mmap(nullptr, kMinFreeBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  if (probe == MAP_FAILED) throw std::system_error(ENOMEM, std::generic_category());
-  munmap(probe, kMinFreeBytes);
-}
-
-}  // namespace
 namespace {
 
 thread_local bool is_retired = false;
@@ -92,7 +76,7 @@ class ThreadPool::SharedState : public std::enable_shared_from_this<SharedState>
     lock.unlock();
     if (!is_below_limit) return false;
     try {
-      check_address_space();
+      if (!has_free_address_space(0)) throw std::system_error(ENOMEM, std::generic_category());
       std::thread(&SharedState::run_worker, shared_from_this()).detach();
     } catch (const std::system_error&) {
       const std::lock_guard failure_lock(mutex_);

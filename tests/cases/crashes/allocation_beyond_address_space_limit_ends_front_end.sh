@@ -1,7 +1,6 @@
 #!/bin/bash
 # The front end may map 64 MiB more, which is less than its memory budget. A read of 60 MiB may fail, but the front end
 # survives. With trigger=0 it has no such limit.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 ulimit -c 0
