@@ -55,3 +55,6 @@ Otherwise they select another resolver, so a host with a local copy reads it its
 
 A process that closes a library and loads one with the same build ID, inode number and address keeps the old local names. Checking for that would cost a
 lookup in each read of a process that has had a page fault.
+
+A cold read of a 30 MB executable on 16 hosts (PID namespaces with a bindfs mount each, three alternating runs) read 13.2-13.3 MB from the file
+system and took 0.02-0.03 s, before and after.
