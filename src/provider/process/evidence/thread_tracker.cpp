@@ -26,6 +26,8 @@ constexpr size_t kMinNewStateCount = 20;  // In one round. More than lie between
 // The frames of a poll also have the indexes of inner loops, which fewer changes do not tell from counters.
 constexpr uint32_t kMinPollChangeCount = 4;
 constexpr uint32_t kMinAbsentRoundCount = 3;
+constexpr Duration kMinCpuTime =
+    std::chrono::milliseconds(5);  // The samples of one round cost a thread less.
 
 // Runtimes handle these in every process, to end it. glibc handles 32 and 33.
 constexpr uint64_t kFaultSignals =
@@ -203,6 +205,7 @@ void ThreadTracker::add_round(uint32_t round, std::span<const ThreadSample> samp
   timer_expiry_ = std::min(
       timer_expiry_, last_sample.time + std::chrono::milliseconds(last_sample.wait.timeout_ms.value_or(0)));
   record_transfer(last_sample, counters);
+  has_used_cpu_ |= counters.schedule.cpu_time > counters_.schedule.cpu_time + kMinCpuTime;
   counters_ = counters;
   last_time_ = last_sample.time;
   last_round_ = round;
@@ -318,6 +321,9 @@ bool ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
 
 Activity ThreadTracker::classify_activity(const ThreadContext& context) const {
   if (round_count_ < 2) return Activity::kUnknown;
+  // It was resumed between two samples, as by a limiter of its CPU time.
+  if (stopped_count_ == sample_count_ && has_used_cpu_)
+    return is_in_call() ? Activity::kChanges : Activity::kAdvances;
   if (!has_run() && !has_other_position_) return Activity::kIdle;
   if (blocking_call_count_ > 0 && has_other_position_) return Activity::kAdvances;
   if (is_busy()) {

@@ -134,6 +134,7 @@ class ThreadTracker {
   uint32_t last_round_ = 0;
   bool has_other_position_ = false;
   bool has_computed_round_ = false;  // Most samples of one round were new states of a computation.
+  bool has_used_cpu_ = false;        // In one round, more than its samples cost.
   bool is_interpreting_ = false;     // In its last sample.
   bool is_mpi_service_ = false;
 };
