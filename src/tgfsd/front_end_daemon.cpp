@@ -13,27 +13,34 @@
 namespace tgfs {
 namespace {
 
+constexpr Duration kRecordRenewalInterval = std::chrono::seconds(30);
+constexpr Duration kRecordRemovalTimeout = std::chrono::seconds(1);
+
 Result<FrontEndConfig> load_front_end_config(const DaemonOptions& options, const DaemonSettings& settings) {
   const auto epoch = settings.session->increment_epoch();
   if (!epoch) return forward_error(epoch);
   auto roster = settings.session->load_state(SavedState::kRoster);
   if (!roster) return forward_error(roster);
-  const auto save_roster = [session = *settings.session](const RosterUpdate& update) {
-    if (session.is_deleted()) return Status();  // Another session may have its path now.
-    return update.is_snapshot ? session.save_state(SavedState::kRoster, update.bytes)
-                              : session.append_state(SavedState::kRoster, update.bytes);
-  };
   const uint64_t time_us = std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
   return FrontEndConfig{.epoch = *epoch,
                         .start_time_us = time_us,
                         .fan_out = options.fan_out,
                         .expected_nodes = options.expected_nodes,
                         .has_fixed_port = settings.listen_address.get_port() != 0,
-                        .saved_roster = std::move(*roster),
-                        .save_roster = save_roster};
+                        .saved_roster = std::move(*roster)};
 }
 
-Result<std::unique_ptr<SessionRecord>> attach_session_record(const DaemonOptions& options,
+// Invariant: the roster and the record have a node before it is admitted.
+Status save_roster(const SessionDirectory& session, const std::shared_ptr<SessionRecord>& record,
+                   const RosterUpdate& update) {
+  if (session.is_deleted()) return {};  // Another session may have its path now.
+  const Status status = update.is_snapshot ? session.save_state(SavedState::kRoster, update.bytes)
+                                           : session.append_state(SavedState::kRoster, update.bytes,
+                                                                  kRosterFormatHeader.size(), update.seal);
+  return status && update.record ? record->save_record(*update.record) : status;
+}
+
+Result<std::shared_ptr<SessionRecord>> attach_session_record(const DaemonOptions& options,
                                                              const DaemonSettings& settings,
                                                              DaemonRuntime& runtime, FrontEndConfig& config) {
   const SessionDirectory& session = *settings.session;
@@ -43,26 +50,19 @@ Result<std::unique_ptr<SessionRecord>> attach_session_record(const DaemonOptions
     if (!saved) return forward_error(saved);
   }
   const std::string key_file = session.load_state(SavedState::kKeyFile).value_or("");
-  auto record = std::make_unique<SessionRecord>(runtime.get_loop(), key_file, settings.tls_context->get_key(),
+  auto record = std::make_shared<SessionRecord>(key_file, settings.tls_context->get_key(),
                                                 runtime.get_config().identity.address);
   if (auto saved_record = record->load_record()) {
     config.saved_record = std::move(*saved_record);
-  } else if (config.saved_roster.empty()) {
+  } else if (!is_roster_complete(config.saved_roster)) {
     log_event("{}", saved_record.error().message);
     // No nodes have this checksum, and the plan of any old daemon supersedes it.
     config.saved_record.summary = {.version = {0, 1}, .roster = {.node_count = 1, .name_checksum = 1}};
   }
   // A generated key survives only in a copy of the session directory, which names the expected nodes.
-  const bool has_generated_key = key_file.empty() && options.key_file.empty();
-  const int64_t max_unrecorded_count = has_generated_key ? std::ssize(config.expected_nodes) : -1;
-  config.on_plan = [record = record.get(), max_unrecorded_count](const Roster& roster) {
-    // Removed nodes count too, so a record that exists stays current.
-    const auto is_node = [](const RosterEntry& entry) {
-      return entry.identity.role == Role::kNode && entry.identity.name != kUnknownNodesName;
-    };
-    if (std::ranges::count_if(roster.get_entries(), is_node) > max_unrecorded_count)
-      record->schedule_write(roster);
-  };
+  if (key_file.empty() && options.key_file.empty())
+    config.max_unrecorded_node_count = std::ssize(config.expected_nodes);
+  config.save_roster = std::bind_front(save_roster, session, record);
   return record;
 }
 
@@ -96,9 +96,18 @@ Result<std::unique_ptr<FuseMount>> mount_namespace(EventLoop& loop, FileSystem& 
 }
 
 Status serve_clients(DaemonRuntime& runtime, FrontEnd& front_end, const SessionDirectory& session,
-                     SessionRecord& record, const DaemonOptions& options, Startup& startup) {
+                     const std::shared_ptr<SessionRecord>& record, const DaemonOptions& options,
+                     Startup& startup) {
+  std::unique_ptr<Timer> renewal_timer = runtime.get_loop().create_timer([&] {
+    get_background_threads().submit_job([record] { record->renew_record(); });
+    renewal_timer->set_expiry(Clock::now() + kRecordRenewalInterval);
+  });
+  renewal_timer->set_expiry(Clock::now() + kRecordRenewalInterval);
   const auto finish_shutdown = [&] {
-    record.remove_file();
+    const auto removal = std::make_shared<std::packaged_task<void()>>([record] { record->remove_record(); });
+    const std::future<void> completion = removal->get_future();
+    get_background_threads().submit_job([removal] { (*removal)(); });
+    completion.wait_for(kRecordRemovalTimeout);
     runtime.get_environment().request_exit({});
   };
   FileSystem file_system(front_end.get_group_service());
@@ -136,7 +145,7 @@ Status run_front_end(const DaemonOptions& options, const DaemonSettings& setting
   const auto front_end =
       create_front_end(runtime.get_environment(), runtime.get_config(), std::move(*config));
   if (!front_end) return forward_error(front_end);
-  Status status = serve_clients(runtime, **front_end, *settings.session, **record, options, startup);
+  Status status = serve_clients(runtime, **front_end, *settings.session, *record, options, startup);
   log_event("exiting");
   settings.log->flush_output(kLogFlushTimeout);
   return status;

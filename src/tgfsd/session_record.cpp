@@ -3,27 +3,28 @@
 #include <openssl/sha.h>
 
 #include <filesystem>
-#include <future>
 #include <map>
 
-#include "base/common/event_log.h"
 #include "base/common/file_descriptor.h"
+#include "base/common/thread_pool.h"
 #include "runtime/session/private_file.h"
 #include "runtime/session/trusted_path.h"
 
 namespace tgfs {
 namespace {
 
-constexpr std::string_view kFormatHeader = "tgfs session record 2\n";
-constexpr Duration kMinWriteInterval = std::chrono::milliseconds(10);
-// Building a record takes time in proportion to the roster.
-constexpr Duration kWriteIntervalPerDaemon = std::chrono::microseconds(10);
-// A renewal repeats a write that has failed, and replaces a record that was deleted.
-constexpr Duration kRenewalInterval = std::chrono::seconds(30);
-constexpr Duration kRemovalTimeout = std::chrono::seconds(1);
+constexpr std::string_view kFormatName = "tgfs session record ";
+constexpr std::string_view kFormatHeader = "tgfs session record 3\n";
+// The key may be on a shared file system that hangs.
+constexpr Duration kKeyPathTimeout = std::chrono::seconds(2);
 
-// The summary, and the folded names of the nodes of each generation.
-using FileContent = std::pair<PlanSummary, std::vector<std::pair<uint64_t, std::string>>>;
+struct FileContent {
+  uint64_t session_id = 0;
+  PlanSummary summary;
+  std::vector<std::pair<uint64_t, std::string>> names_by_generation;  // Folded.
+
+  TGFS_FIELDS(session_id, summary, names_by_generation)
+};
 
 // Returns nothing unless `path` is a regular file that only this user can write.
 std::optional<std::string> read_own_file(const std::string& path) {
@@ -37,17 +38,13 @@ std::optional<std::string> read_own_file(const std::string& path) {
 }
 
 Result<RosterRecord> parse_record(std::string_view bytes) {
-  if (!bytes.starts_with(kFormatHeader)) {
-    // The daemons of a record without a header run another protocol version.
-    using FirstFormat =
-        std::pair<std::pair<PlanVersion, std::pair<uint64_t, uint64_t>>, std::pair<uint64_t, bool>>;
-    return decode_value<FirstFormat>(bytes).map(
-        [](const FirstFormat& /*summary*/) { return RosterRecord{}; });
-  }
+  if (!bytes.starts_with(kFormatName)) return make_error(EINVAL, "it has no header");
+  // The daemons of another format run another protocol version, and cannot join.
+  if (!bytes.starts_with(kFormatHeader)) return RosterRecord{};
   const auto content = decode_value<FileContent>(bytes.substr(kFormatHeader.size()));
   if (!content) return forward_error(content);
-  RosterRecord record{content->first};
-  for (const auto& [generation, folded_names] : content->second) {
+  RosterRecord record{content->session_id, content->summary};
+  for (const auto& [generation, folded_names] : content->names_by_generation) {
     const auto names = expand_node_names(folded_names);
     if (!names) return forward_error(names);
     record.node_names.insert(record.node_names.end(), names->begin(), names->end());
@@ -56,28 +53,20 @@ Result<RosterRecord> parse_record(std::string_view bytes) {
   return record;
 }
 
-void write_record(const std::vector<std::string>& paths, const RosterRecord& record) {
+std::string encode_record(const RosterRecord& record) {
   std::map<uint64_t, std::vector<std::string>> names_by_generation;
   for (size_t index = 0; index < record.node_names.size(); ++index)
     names_by_generation[record.generations[index]].push_back(record.node_names[index]);
-  FileContent content{record.summary, {}};
+  FileContent content{record.session_id, record.summary};
   for (const auto& [generation, names] : names_by_generation)
-    content.second.emplace_back(generation, fold_names(names));
-  const std::string bytes = std::string(kFormatHeader) + encode_value(content);
-  std::vector<std::string> causes;
-  for (const std::string& path : paths) {
-    const Status status = write_private_file(path, bytes, IfExists::kReplace);
-    if (status) return;
-    causes.push_back(status.error().message);
-  }
-  log_event("cannot record the session: {}", fmt::join(causes, "; "));
+    content.names_by_generation.emplace_back(generation, fold_names(names));
+  return std::string(kFormatHeader) + encode_value(content);
 }
 
 }  // namespace
 
-SessionRecord::SessionRecord(EventLoop& loop, const std::string& key_file, const SessionKey& key,
-                             const std::string& address)
-    : write_timer_(loop.create_timer([this] { write_file(); })) {
+SessionRecord::SessionRecord(const std::string& key_file, const SessionKey& key, const std::string& address)
+    : has_key_path_(!key_file.empty()) {
   if (std::filesystem::path path = key_file; !path.empty())
     paths_.push_back(path.replace_filename(fmt::format(".{}.session-{}", path.filename().string(), address)));
   // Other users can list these directories, so the name must not reveal the key.
@@ -96,37 +85,66 @@ Result<RosterRecord> SessionRecord::load_record() const {
     if (!bytes) continue;
     auto record = parse_record(*bytes);
     if (!record) return make_error(EINVAL, "{} is damaged: {}", path, record.error().message);
-    if (record->summary.version > newest.summary.version) newest = std::move(*record);
+    if (std::tie(record->summary.version, record->summary.roster.version) >
+        std::tie(newest.summary.version, newest.summary.roster.version))
+      newest = std::move(*record);
   }
   return newest;
 }
 
-void SessionRecord::schedule_write(const Roster& roster) {
-  roster_ = &roster;
-  const std::pair state(roster.get_epoch(), roster.get_saved_version());
-  if (!write_timer_ || std::exchange(scheduled_state_, state) == state) return;
-  const auto daemon_count = static_cast<int64_t>(roster.get_entries().size());
-  write_timer_->set_expiry(write_time_ + kMinWriteInterval + daemon_count * kWriteIntervalPerDaemon);
+Status SessionRecord::save_record(const RosterRecord& record) {
+  const std::lock_guard lock(mutex_);
+  bytes_ = encode_record(record);
+  return write_file();
 }
 
-void SessionRecord::write_file() {
-  write_time_ = Clock::now();
-  write_timer_->set_expiry(write_time_ + kRenewalInterval);
-  // While the file system hangs, only the latest record waits.
-  latest_record_ = std::make_shared<const RosterRecord>(roster_->build_record());
-  writer_.submit_job([paths = paths_, weak_record = std::weak_ptr(latest_record_)] {
-    if (const auto record = weak_record.lock()) write_record(paths, *record);
-  });
+void SessionRecord::renew_record() {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (lock && !bytes_.empty()) std::ignore = write_file();
 }
 
-void SessionRecord::remove_file() {
-  write_timer_.reset();
-  const auto removal = std::make_shared<std::packaged_task<void()>>([paths = paths_] {
-    for (const std::string& path : paths) unlink(path.c_str());
-  });
-  const std::future<void> completion = removal->get_future();
-  writer_.submit_job([removal] { (*removal)(); });
-  completion.wait_for(kRemovalTimeout);
+Status SessionRecord::write_file() {
+  if (is_removed_) return {};
+  const auto is_done = [this](Duration timeout) {
+    return key_path_write_.wait_for(timeout) == std::future_status::ready;
+  };
+  if (has_key_path_ && (!key_path_write_.valid() || is_done({}))) {
+    const auto write =
+        std::make_shared<std::packaged_task<Status()>>([path = paths_.front(), bytes = bytes_] {
+          return write_private_file(path, bytes, IfExists::kReplace);
+        });
+    key_path_write_ = write->get_future();
+    get_background_threads().submit_job([write] { (*write)(); });
+    if (is_done(kKeyPathTimeout) && key_path_write_.get()) return {};
+  }
+  std::vector<std::string> causes;
+  for (const std::string& path : std::span(paths_).subspan(has_key_path_ ? 1 : 0)) {
+    const Status status = write_private_file(path, bytes_, IfExists::kReplace);
+    if (status) return {};
+    causes.push_back(status.error().message);
+  }
+  return make_error(EIO, "cannot record the session: {}", fmt::join(causes, "; "));
+}
+
+void SessionRecord::remove_record(std::optional<uint64_t> session_id) {
+  const std::lock_guard lock(mutex_);
+  is_removed_ = true;
+  // The path that may hang is the last.
+  for (auto path = paths_.rbegin(); path != paths_.rend(); ++path) {
+    if (key_path_write_.valid() && &*path == paths_.data()) key_path_write_.wait();
+    if (!session_id ||
+        parse_record(read_own_file(*path).value_or("")).value_or(RosterRecord{}).session_id == session_id)
+      unlink(path->c_str());
+  }
+}
+
+void remove_session_record(const SessionDirectory& session) {
+  const Result<SessionKey> key = load_key(session.find_key_file());
+  Roster roster;
+  if (!key || !roster.restore_daemons(session.load_state(SavedState::kRoster).value_or(""))) return;
+  SessionRecord(session.load_state(SavedState::kKeyFile).value_or(""), *key,
+                session.load_state(SavedState::kAddress).value_or(""))
+      .remove_record(roster.get_session_id());
 }
 
 }  // namespace tgfs

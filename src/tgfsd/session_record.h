@@ -4,41 +4,44 @@
 // daemons, which may all be silent. The key is the one thing that such a front end must still have.
 #pragma once
 
-#include <memory>
+#include <future>
+#include <mutex>
 #include <string>
 
-#include "base/common/thread_pool.h"
 #include "protocol/overlay/roster.h"
+#include "runtime/session/session_directory.h"
 #include "runtime/session/session_key.h"
-#include "runtime/transport/event_loop.h"
 
 namespace tgfs {
 
-// It writes on a thread of its own, because the key may be on a shared file system that hangs.
+// Thread-safe. Every call can block.
 class SessionRecord {
  public:
-  // If `key_file` is empty or its directory is not writable, the record is in a temporary directory.
-  SessionRecord(EventLoop& loop, const std::string& key_file, const SessionKey& key,
-                const std::string& address);
+  // If `key_file` is empty, or its directory is not writable or hangs, the record is in a temporary
+  // directory.
+  SessionRecord(const std::string& key_file, const SessionKey& key, const std::string& address);
 
   // Returns an empty record unless an earlier session at the address has not ended, and an error if its
   // record is damaged.
   Result<RosterRecord> load_record() const;
-  // `roster` stays valid while the event loop runs.
-  void schedule_write(const Roster& roster);
-  // For the end of the session.
-  void remove_file();
+  Status save_record(const RosterRecord& record);
+  // Saves the last record again, because cleaners delete old files from temporary directories.
+  void renew_record();
+  // Removes only the files of the session `session_id`, if that is given. Later calls save nothing.
+  void remove_record(std::optional<uint64_t> session_id = std::nullopt);
 
  private:
-  void write_file();
+  Status write_file();
 
   std::vector<std::string> paths_;  // In the order of preference.
-  const Roster* roster_ = nullptr;
-  std::pair<uint64_t, RosterVersion> scheduled_state_;  // The epoch, and the saved version.
-  std::shared_ptr<const RosterRecord> latest_record_;
-  TimePoint write_time_;
-  std::unique_ptr<Timer> write_timer_;  // Null after `remove_file`.
-  ThreadPool writer_{{.burst_thread_count = 1, .max_thread_count = 1}};
+  bool has_key_path_ = false;       // The first of `paths_` is beside the key.
+  std::mutex mutex_;                // Guards the members below, and orders the writes.
+  std::string bytes_;
+  std::future<Status> key_path_write_;  // Valid while a write beside the key hangs.
+  bool is_removed_ = false;
 };
+
+// For a session that ends without a front end. Another session may have its key and address by now.
+void remove_session_record(const SessionDirectory& session);
 
 }  // namespace tgfs

@@ -57,8 +57,10 @@ void run_fuzz_input(std::string_view input) {
     roster.set_epoch(1);
     return roster.take_update().value().bytes;
   };
-  const std::string snapshot = save_roster(Roster());
-  if (Roster roster; roster.restore_daemons(snapshot.substr(0, snapshot.find('\n') + 1).append(input))) {
+  RosterSeal seal;
+  const std::string update = seal.add_update(input);
+  std::ignore = is_roster_complete(std::string(kRosterFormatHeader).append(input));
+  if (Roster roster; roster.restore_daemons(std::string(kRosterFormatHeader) + seal.encode() + update)) {
     require_property(Roster().restore_daemons(save_roster(std::move(roster))).has_value(),
                      "a restored roster can be saved");
   }

@@ -237,11 +237,7 @@ void Coordinator::schedule_plan(Duration delay_per_daemon) {
 
 void Coordinator::update_plan() {
   plan_timer_.reset();
-  if (is_exiting_) return;
-  if (roster_.is_awaiting_lost_daemons()) {
-    if (on_plan_) on_plan_(roster_);  // The joins so far are confirmed.
-    return;
-  }
+  if (is_exiting_ || roster_.is_awaiting_lost_daemons()) return;
   roster_.resolve_unknown_nodes();
   saver_.start_save();
   roster_.set_parents(plan_parents(roster_, fan_out_));
@@ -253,7 +249,6 @@ void Coordinator::update_plan() {
                            .first_generation = roster_.get_first_generation()});
   // These children would be the first to join the next front end.
   if (has_roster_changed) peers.send_heartbeats();
-  if (on_plan_) on_plan_(roster_);
 }
 
 void Coordinator::remove_daemons(const NameSet& names, std::function<void(Status)> on_done) {

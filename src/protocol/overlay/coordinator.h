@@ -93,8 +93,6 @@ class Coordinator final : public StateMachine {
   bool has_exchange(GatherId id) const { return exchanges_.contains(id); }
   std::optional<ExchangeProgress> find_exchange(GatherId id) const;
   void set_query_handler(QueryHandler on_query) { on_query_ = std::move(on_query); }
-  // `on_plan` runs after each new plan of the tree, and after the joins before the first.
-  void set_plan_handler(std::function<void(const Roster&)> on_plan) { on_plan_ = std::move(on_plan); }
   TimerId start_timer(TimePoint time, std::function<void()> on_expiry);
   void cancel_timer(TimerId id) { timers_.erase(id); }
 
@@ -147,7 +145,6 @@ class Coordinator final : public StateMachine {
   uint32_t fan_out_;
   Roster roster_;
   RosterSaver saver_;
-  std::function<void(const Roster&)> on_plan_;
   JoinCheck check_join_;
   QueryHandler on_query_;
   SessionState session_;

@@ -3,7 +3,6 @@
 #include <unordered_set>
 
 #include "base/common/event_log.h"
-#include "protocol/overlay/roster_format.h"
 
 namespace tgfs {
 namespace {
@@ -51,34 +50,22 @@ Result<std::vector<std::string>> expand_node_names(std::string_view folded_names
 }
 
 Status Roster::restore_daemons(std::string_view saved) {
-  if (!saved.starts_with(kRosterFormatName))
-    return make_error(EINVAL, "the saved roster has an unknown format");
-  if (!saved.starts_with(kRosterFormatHeader)) return {};
+  const auto updates = parse_roster_updates(saved);
+  if (!updates) return make_error(EINVAL, "the saved roster is incomplete, or has another format");
   Roster latest;  // Has the last record of each name.
-  ByteReader reader(saved.substr(kRosterFormatHeader.size()));
-  std::optional<RosterVersion> version_before_gap;
-  for (bool is_snapshot = true; is_snapshot || reader.get_remaining_size() > 0; is_snapshot = false) {
-    std::pair<Header, std::vector<RosterEntry>> update;
-    const Status decoded = catch_decode_error([&]() -> Status {
-      reader.read(update);
-      return {};
-    });
-    // A crash can truncate the last update, whose joins were not acknowledged.
-    if (!decoded && !is_snapshot) break;
-    if (!decoded) return make_error(EINVAL, "the saved roster is damaged: {}", decoded.error().message);
-    // Updates are missing if the file was replaced by an older copy while its front end ran.
-    if (!is_snapshot && !version_before_gap &&
-        update.first.version.second != header_.version.second + (update.second.empty() ? 0 : 1))
-      version_before_gap = header_.version;
-    if (!is_snapshot) update.first.lost_node_names = std::move(header_.lost_node_names);
-    if (!is_snapshot) update.first.job_history = std::move(header_.job_history);
-    header_ = std::move(update.first);
-    for (RosterEntry& entry : update.second) {
+  for (const std::string_view& bytes : *updates) {
+    auto update = decode_value<std::pair<Header, std::vector<RosterEntry>>>(bytes);
+    if (!update) return make_error(EINVAL, "the saved roster is damaged: {}", update.error().message);
+    if (&bytes != updates->data()) {
+      update->first.lost_node_names = std::move(header_.lost_node_names);
+      update->first.job_history = std::move(header_.job_history);
+    }
+    header_ = std::move(update->first);
+    for (RosterEntry& entry : update->second) {
       const NodeId id = latest.add_daemon(entry.identity.name, entry.identity.role);
       latest.entries_[id] = std::move(entry);
     }
   }
-  header_.version = version_before_gap.value_or(header_.version);
   reserve_daemons(latest.entries_.size());
   for (const RosterEntry& entry : latest.entries_) {
     if (entry.identity.incarnation == 0) {
@@ -112,18 +99,31 @@ std::optional<RosterUpdate> Roster::take_update(std::span<const Join> joins) {
                       .version = header_.version};
   RangeSet ids = std::exchange(unsaved_daemons_, {});
   if (update.is_snapshot) {
-    update.bytes = kRosterFormatHeader;
+    seal_ = {};
     ids = RangeSet::from_range(0, entries_.size());
     saved_record_count_ = 0;
   }
   const uint64_t record_count = ids.size() + joins.size();
   saved_record_count_ += record_count;
-  ByteWriter writer(update.bytes);
+  std::string bytes;
+  ByteWriter writer(bytes);
   writer.write(
       update.is_snapshot ? header_ : Header{header_.id, header_.epoch, header_.lost_plan, header_.version},
       record_count);
   ids.for_each([&](uint64_t id) { writer.write(entries_[id]); });
   for (const Join& join : joins) writer.write(make_entry(join));
+  update.bytes = seal_.add_update(bytes);
+  update.seal = seal_.encode();
+  if (update.is_snapshot) update.bytes.insert(0, std::string(kRosterFormatHeader) + update.seal);
+  const auto is_node = [](const RosterEntry& entry) {
+    return entry.identity.role == Role::kNode && entry.identity.name != kUnknownNodesName;
+  };
+  const auto is_new_node = [this](const Join& join) {
+    return join.identity.role == Role::kNode && !ids_by_name_.contains(join.identity.name);
+  };
+  if (std::ranges::count_if(entries_, is_node) + std::ranges::count_if(joins, is_new_node) >
+      max_unrecorded_node_count_)
+    update.record = build_record(joins);
   return update;
 }
 
@@ -164,7 +164,7 @@ void Roster::expect_node(const std::string& name) {
 RosterSummary Roster::get_summary() const {
   RosterSummary summary{header_.id, nodes_.size(), name_checksum_, saved_version_};
   if (unknown_nodes_.empty()) return summary;
-  if (!has_lost_plan() || !has_names_of_lost_plan()) return header_.lost_plan.roster;
+  if (!has_own_summary()) return header_.lost_plan.roster;
   summary.node_count += awaited_node_names_.size() - 1;
   summary.name_checksum += awaited_name_checksum_;
   return summary;
@@ -178,20 +178,27 @@ uint64_t Roster::count_unknown_nodes() const {
   return std::max(header_.lost_plan.roster.node_count, joined_count + 1) - joined_count;
 }
 
-RosterRecord Roster::build_record() const {
-  RosterRecord record{{{header_.epoch, plan_number_ + 1}, get_summary()}};
-  const auto add_node = [&](const std::string& name, uint64_t generation) {
-    const auto minimum = min_generations_.find(name);
-    record.node_names.push_back(name);
-    record.generations.push_back(
-        std::max(generation, minimum == min_generations_.end() ? 0 : minimum->second));
-  };
+RosterRecord Roster::build_record(std::span<const Join> joins) const {
+  std::unordered_map<std::string_view, uint64_t> generations;
   if (!unknown_nodes_.empty()) {
-    for (const std::string& name : awaited_node_names_) add_node(name, 0);
+    for (const std::string& name : awaited_node_names_) generations[name] = 0;
   }
   (nodes_ - unknown_nodes_).for_each([&](uint64_t id) {
-    add_node(entries_[id].identity.name, entries_[id].generation);
+    generations[entries_[id].identity.name] = entries_[id].generation;
   });
+  for (const Join& join : joins) {
+    if (join.identity.role == Role::kNode) generations[join.identity.name] = make_entry(join).generation;
+  }
+  RosterSummary summary{header_.id, generations.size(), 0, header_.version};
+  RosterRecord record{header_.id};
+  for (const auto& [name, generation] : generations) {
+    const auto minimum = min_generations_.find(record.node_names.emplace_back(name));
+    record.generations.push_back(
+        std::max(generation, minimum == min_generations_.end() ? 0 : minimum->second));
+    summary.name_checksum += compute_name_digest(name);
+  }
+  record.summary = {{header_.epoch, plan_number_ + 1},
+                    has_own_summary() ? summary : header_.lost_plan.roster};
   return record;
 }
 

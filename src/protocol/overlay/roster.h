@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "protocol/overlay/messages.h"
+#include "protocol/overlay/roster_format.h"
 
 namespace tgfs {
 
@@ -50,18 +51,20 @@ struct Admission {
   bool needs_plan = false;
 };
 
-// Bytes to append to the saved roster, or with `is_snapshot` to replace it.
-struct RosterUpdate {
-  std::string bytes;
-  bool is_snapshot = false;
-  RosterVersion version;
-};
-
 // What a front end keeps of its roster outside the session directory.
 struct RosterRecord {
+  uint64_t session_id = 0;
   PlanSummary summary;
   std::vector<std::string> node_names;
   std::vector<uint64_t> generations;  // Of each node, or 0.
+};
+
+struct RosterUpdate {
+  std::string bytes;  // To append to the saved roster, or with `is_snapshot` to replace it.
+  std::string seal;   // Replaces the bytes after kRosterFormatHeader.
+  bool is_snapshot = false;
+  RosterVersion version;
+  std::optional<RosterRecord> record;  // To save after the roster.
 };
 
 Result<std::vector<std::string>> expand_node_names(std::string_view folded_names);
@@ -71,8 +74,8 @@ class Roster {
   // `id` is random for each start of a front end.
   explicit Roster(uint64_t id = 0) : header_{.id = id}, front_end_id_(static_cast<uint32_t>(id)) {}
 
-  // Restores a snapshot and its later updates into an empty roster. One of another format version restores
-  // nothing: its daemons run another protocol version.
+  // Restores a snapshot and its later updates into an empty roster. Returns EINVAL unless `saved` is
+  // complete.
   Status restore_daemons(std::string_view saved);
   // Returns what has changed since the previous call, together with the admission of `joins`, if there is
   // either. The caller passes `joins` to `join_daemon` once the update is saved.
@@ -99,7 +102,8 @@ class Roster {
   bool is_awaiting_lost_daemons() const { return is_awaiting_lost_daemons_; }
   // If `record` is newer than the roster, the roster has unknown nodes until those of `record` have joined.
   void apply_record(const RosterRecord& record);
-  RosterRecord build_record() const;
+  // The updates of a roster with more nodes than `count` have a record. Removed nodes count too.
+  void set_max_unrecorded_node_count(int64_t count) { max_unrecorded_node_count_ = count; }
   // Daemons that are admitted from now on get at least `generation`, and more than any known one.
   void set_first_generation(uint64_t generation);
   uint64_t get_first_generation() const { return first_generation_; }
@@ -130,12 +134,13 @@ class Roster {
   void set_parents(std::span<const NodeId> parents);
   // Counts the calls of `set_parents`.
   uint32_t get_plan_number() const { return plan_number_; }
+  // Lasts as long as the saved roster.
+  uint64_t get_session_id() const { return header_.id; }
   uint32_t get_front_end_id() const { return front_end_id_; }
 
   // The highest epoch in which the roster's daemons were contacted.
   uint64_t get_epoch() const { return header_.epoch; }
   void set_epoch(uint64_t epoch);
-  RosterVersion get_saved_version() const { return saved_version_; }
   // See SessionState::known_roster_version.
   RosterVersion get_known_version() const { return known_version_; }
   // Covers the unknown nodes, so that they survive a second loss. Without their names, it is the lost
@@ -171,6 +176,11 @@ class Roster {
     TGFS_FIELDS(id, epoch, lost_plan, version, lost_node_names, job_history)
   };
 
+  // Returns the record of the roster as it will be with `joins`.
+  RosterRecord build_record(std::span<const Join> joins) const;
+  bool has_own_summary() const {
+    return unknown_nodes_.empty() || (has_lost_plan() && has_names_of_lost_plan());
+  }
   NodeId add_daemon(const std::string& name, Role role);
   void set_listed(NodeId id, bool is_listed);
   void set_health(NodeId id, std::optional<Health> health, std::string reason);
@@ -218,6 +228,8 @@ class Roster {
   RosterVersion restored_version_;
   RosterVersion saved_version_;
   RosterVersion known_version_;
+  RosterSeal seal_;
+  int64_t max_unrecorded_node_count_ = -1;
   uint64_t saved_record_count_ = 0;  // In the last snapshot and its updates.
   uint32_t plan_number_ = 0;
   bool has_unsaved_header_ = false;

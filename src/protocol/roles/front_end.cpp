@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/common/event_log.h"
 #include "base/common/lines.h"
 #include "protocol/front_end/group_manager.h"
 #include "protocol/front_end/query_broker.h"
@@ -23,7 +24,6 @@ class FrontEndMachine final : public FrontEnd {
         queries_(environment, coordinator_, config.budget) {
     coordinator_.set_restart_operation_number(front_end_config.start_time_us);
     coordinator_.set_query_handler(std::bind_front(&QueryBroker::handle_request, &queries_));
-    coordinator_.set_plan_handler(std::move(front_end_config.on_plan));
   }
 
   void handle_message(LinkId link, std::string_view message) override {
@@ -122,9 +122,12 @@ Result<std::unique_ptr<FrontEnd>> create_front_end(Environment& environment, Dae
   Roster roster(config.identity.incarnation);
   const size_t node_count = front_end_config.expected_nodes.size();
   roster.reserve_daemons(node_count + 2 * node_count / front_end_config.fan_out);
-  if (!front_end_config.saved_roster.empty()) {
+  roster.set_max_unrecorded_node_count(front_end_config.max_unrecorded_node_count);
+  if (is_roster_complete(front_end_config.saved_roster)) {
     if (const Status status = roster.restore_daemons(front_end_config.saved_roster); !status)
       return forward_error(status);
+  } else if (!front_end_config.saved_roster.empty()) {
+    log_event("the saved roster is incomplete or from another release, so it counts as lost");
   }
   for (const std::string& name : front_end_config.expected_nodes) roster.expect_node(name);
   roster.set_awaiting_lost_daemons(front_end_config.has_fixed_port && roster.get_entries().empty());

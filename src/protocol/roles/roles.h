@@ -35,12 +35,12 @@ struct FrontEndConfig {
   std::vector<std::string> expected_nodes;  // In the roster before they join. Neighbors should share a relay.
   bool has_fixed_port = false;              // So daemons of an earlier front end can reach this one.
   RosterRecord saved_record;                // The last one of a session at this address that has not ended.
-  // What the previous front end passed to `save_roster`. This one takes its daemons back.
+  // What the previous front end passed to `save_roster`. If it is complete, this one takes its daemons back.
   std::string saved_roster;
   std::function<Status(const RosterUpdate& update)> save_roster;  // Optional. Runs on any thread.
-  std::function<void(const Roster&)> on_plan;               // Optional. Follows each change of the roster.
-  std::function<Status(const DaemonIdentity&)> check_join;  // Optional. An error refuses the daemon.
-  ParallelRunner run_tasks = run_serially;                  // For large results.
+  int64_t max_unrecorded_node_count = -1;                         // See Roster.
+  std::function<Status(const DaemonIdentity&)> check_join;        // Optional. An error refuses the daemon.
+  ParallelRunner run_tasks = run_serially;                        // For large results.
 };
 
 class FrontEnd : public StateMachine, public SessionControl {

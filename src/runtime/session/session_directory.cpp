@@ -275,10 +275,13 @@ Status SessionDirectory::save_state(SavedState state, std::string_view content) 
   return write_private_file(get_state_path(state), content, IfExists::kReplace);
 }
 
-Status SessionDirectory::append_state(SavedState state, std::string_view content) const {
+Status SessionDirectory::append_state(SavedState state, std::string_view content, size_t header_offset,
+                                      std::string_view header) const {
   const std::string path = get_state_path(state);
-  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
-  if (!file || !write_all(file.get(), content) || fdatasync(file.get()) != 0)
+  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CLOEXEC));
+  if (!file || lseek(file.get(), 0, SEEK_END) < 0 || !write_all(file.get(), content) ||
+      lseek(file.get(), static_cast<off_t>(header_offset), SEEK_SET) < 0 || !write_all(file.get(), header) ||
+      fdatasync(file.get()) != 0)
     return make_system_error("cannot append to " + path);
   return {};
 }

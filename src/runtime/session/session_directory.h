@@ -83,7 +83,9 @@ class SessionDirectory {
   Result<std::string> load_state(SavedState state) const;
   // Replaces the file atomically.
   Status save_state(SavedState state, std::string_view content) const;
-  Status append_state(SavedState state, std::string_view content) const;
+  // Also overwrites the bytes at `header_offset` with `header`.
+  Status append_state(SavedState state, std::string_view content, size_t header_offset,
+                      std::string_view header) const;
   // Saves and returns the next epoch, starting at 1.
   Result<uint64_t> increment_epoch() const;
   // Removes the key and all state but the epoch, so that the next front end starts a new session.

@@ -45,12 +45,14 @@ std::vector<std::string_view> find_changed_options(const LaunchPlan& saved, cons
 }
 
 bool has_saved_roster(const SessionDirectory& session) {
-  return !session.load_state(SavedState::kRoster).value_or("").empty();
+  return is_roster_complete(session.load_state(SavedState::kRoster).value_or(""));
 }
 
 Status check_same_release(const SessionDirectory& session) {
   const std::string roster = session.load_state(SavedState::kRoster).value_or("");
-  if (!roster.starts_with(kRosterFormatName) || roster.starts_with(kRosterFormatHeader)) return {};
+  if (!roster.starts_with(kRosterFormatName) || roster.size() < kRosterFormatHeader.size() ||
+      roster.starts_with(kRosterFormatHeader))
+    return {};
   return make_error(EPROTO,
                     "another release of tgfs has started the session in {}; end it with that release's `tgfs "
                     "down`, or resume its processes, end its daemons and delete the directory",

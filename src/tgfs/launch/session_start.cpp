@@ -16,6 +16,7 @@
 #include "tgfs/launch/session_stop.h"
 #include "tgfs/launch/shutdown_record.h"
 #include "tgfs/launch/srun_launcher.h"
+#include "tgfsd/session_record.h"
 
 namespace tgfs {
 namespace {
@@ -239,7 +240,10 @@ Status end_previous_session(const SessionDirectory& session, const LaunchPlan& p
     return end_session_processes(get_launch_tag(session))
         .and_then([&] { return hand_over_stops(session); })
         .and_then([&] { return remove_stale_mount(session); })
-        .map([&] { session.clear_state(); });
+        .map([&] {
+          if (plan.kind == SessionKind::kSimulated) remove_session_record(session);
+          session.clear_state();
+        });
   }
   const Result<StopOutcome> outcome =
       stop_session(session, record ? record->stop_policy : StopPolicy::kResumeProven);

@@ -18,6 +18,7 @@
 #include "tgfs/launch/shutdown_record.h"
 #include "tgfs/launch/srun_launcher.h"
 #include "tgfsd/node_name_lock.h"
+#include "tgfsd/session_record.h"
 
 namespace tgfs {
 namespace {
@@ -358,6 +359,7 @@ class SessionShutdown {
     if (allocation_ == AllocationState::kEnded) unresolved_nodes_.clear();
     std::erase_if(unresolved_nodes_,
                   [this](const std::string& name) { return removed_nodes_.contains(name); });
+    if (unconfirmed_nodes_.empty()) remove_session_record(session_);
     unconfirmed_nodes_.empty() && unresolved_nodes_.empty() ? session_.clear_state() : save_record();
     return outcome;
   }

@@ -2,7 +2,6 @@
 # A node server that has stopped a rank crashes. The front end crashes, and its roster loses the tail with that node's join.
 # After `tgfs up`, `down` logs in to the host and resumes the rank. With trigger=0 the whole roster is lost.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 use_mock_ssh

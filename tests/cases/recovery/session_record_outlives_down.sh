@@ -1,7 +1,6 @@
 #!/bin/bash
 # `tgfs down` after a front-end crash removes the session record beside the key, so the next session with that key and
 # address has complete results.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 (umask 077; printf '%064d\n' 7 > key)

@@ -152,10 +152,11 @@ std::unique_ptr<StateMachine> Cluster::create_state_machine(HostIndex host, Daem
         }
         if (update.is_snapshot) saved_roster_.clear();
         saved_roster_ += update.bytes;
+        saved_roster_.replace(kRosterFormatHeader.size(), update.seal.size(), update.seal);
+        saved_record_ = update.record.value();
         ++roster_save_count_;
         return Status();
-      },
-      .on_plan = [this](const Roster& roster) { saved_record_ = roster.build_record(); }};
+      }};
   for (uint32_t node = 0; options_.has_expected_nodes && node < options_.model.node_count; ++node)
     front_end_config.expected_nodes.push_back(get_node_name(node));
   auto front_end = create_front_end(environment, std::move(config), std::move(front_end_config)).value();

@@ -12,17 +12,43 @@ Result<std::string> restore_names(std::string_view saved) {
   return roster.restore_daemons(saved).map([&] { return roster.format_names(roster.get_nodes()); });
 }
 
-TEST(RosterTest, TruncatedUpdateIsDroppedAndTruncatedSnapshotIsRefused) {
+std::string apply_update(std::string saved, const RosterUpdate& update) {
+  if (update.is_snapshot) return update.bytes;
+  return saved.append(update.bytes).replace(kRosterFormatHeader.size(), update.seal.size(), update.seal);
+}
+
+TEST(RosterTest, OnlyAnUnconfirmedUpdateCanBeMissing) {
   Roster roster;
   roster.expect_node("cn0");
-  const RosterUpdate snapshot = roster.take_update().value();
+  const std::string snapshot = roster.take_update().value().bytes;
   ASSERT_TRUE(roster.join_daemon({{.name = "cn1", .incarnation = 1}}));
   const RosterUpdate update = roster.take_update().value();
   ASSERT_FALSE(update.is_snapshot);
-  EXPECT_EQ(restore_names(snapshot.bytes + update.bytes).value(), "cn[0-1]");
-  for (size_t size = 0; size < update.bytes.size(); ++size)
-    EXPECT_EQ(restore_names(snapshot.bytes + update.bytes.substr(0, size)).value(), "cn0") << size;
-  EXPECT_FALSE(restore_names(snapshot.bytes.substr(0, snapshot.bytes.size() - 1)));
+  for (size_t size = 0; size <= update.bytes.size(); ++size)
+    EXPECT_EQ(restore_names(snapshot + update.bytes.substr(0, size)).value(), "cn0") << size;
+
+  const std::string saved = apply_update(snapshot, update);
+  EXPECT_EQ(restore_names(saved).value(), "cn[0-1]");
+  for (size_t index = 0; index < saved.size(); ++index) {
+    EXPECT_FALSE(is_roster_complete(saved.substr(0, index))) << index;
+    std::string damaged = saved;
+    damaged[index] ^= 1;
+    EXPECT_FALSE(is_roster_complete(damaged)) << index;
+  }
+  ASSERT_TRUE(roster.join_daemon({{.name = "cn2", .incarnation = 1}}));
+  EXPECT_FALSE(is_roster_complete(apply_update(snapshot, roster.take_update().value())))
+      << "an older copy has replaced the file while its front end ran";
+}
+
+TEST(RosterTest, RecordHasANodeBeforeItsAdmission) {
+  Roster roster(/*id=*/1);
+  roster.set_max_unrecorded_node_count(1);
+  roster.expect_node("cn0");
+  EXPECT_FALSE(roster.take_update(std::array{Join{{.name = "cn0", .incarnation = 1}}}).value().record);
+  const RosterUpdate update = roster.take_update(std::array{Join{{.name = "cn1", .incarnation = 1}}}).value();
+  Roster successor(/*id=*/2);
+  successor.apply_record(update.record.value());
+  EXPECT_EQ(successor.count_unknown_nodes(), 2U);
 }
 
 TEST(RosterTest, SavedRosterStaysSmallWhileADaemonIsReplaced) {
@@ -30,8 +56,7 @@ TEST(RosterTest, SavedRosterStaysSmallWhileADaemonIsReplaced) {
   std::string saved;
   for (uint64_t generation = 1; generation <= 1000; ++generation) {
     ASSERT_TRUE(roster.join_daemon({{.name = "cn0", .incarnation = generation}, generation}));
-    const RosterUpdate update = roster.take_update().value();
-    saved = (update.is_snapshot ? "" : saved) + update.bytes;
+    saved = apply_update(saved, roster.take_update().value());
   }
   EXPECT_LT(saved.size(), 256U);
   Roster restored;
@@ -62,7 +87,7 @@ TEST(RosterTest, NewNodesDoNotChangeTheCountOfUnknownNodes) {
   Roster lost(/*id=*/1);
   for (const char* name : {"cn0", "cn1", "cn2"}) lost.expect_node(name);
   Roster roster(/*id=*/2);
-  roster.apply_record(lost.build_record());
+  roster.apply_record(lost.take_update().value().record.value());
   ASSERT_TRUE(roster.join_daemon({{.name = "new", .incarnation = 1}}));
   EXPECT_EQ(roster.count_unknown_nodes(), 3U);
   ASSERT_TRUE(roster.join_daemon({{.name = "cn0", .incarnation = 2}}));
