@@ -76,6 +76,14 @@ FileContent select_largest_size(Collector& collector, bool is_complete) {
   return result;
 }
 
+// Returns what makes the content of a single file partial.
+std::optional<Error> find_failure(const Accounting& accounting) {
+  if (!accounting.get_errors().empty()) return accounting.get_errors().back().error;
+  const Undecided& undecided = accounting.get_membership().undecided;
+  if (undecided.empty()) return std::nullopt;
+  return Error{EHOSTUNREACH, "another process may claim the rank; " + format_undecided(undecided)};
+}
+
 // Covers every option, and `values`.
 template <typename... Values>
 Digest compute_sharing_key(const Path& path, const Values&... values) {
@@ -97,8 +105,8 @@ GroupManager::GroupManager(Environment& environment, Coordinator& coordinator,
       resources_{FilterJobs(environment), std::move(budget), run_tasks},
       control_budget_(std::make_shared<MemoryBudget>("the front end for `ctl`",
                                                      resources_.budget->get_limit_bytes() / 2)),
-      lookup_(coordinator, resources_.budget),
       job_history_(coordinator.get_roster()),
+      lookup_(coordinator, job_history_, resources_.budget),
       shared_opens_(coordinator),
       shared_reads_(coordinator),
       queues_(coordinator, shared_reads_),
@@ -293,7 +301,8 @@ Result<std::shared_ptr<const Membership>> GroupManager::select_subgroup(GroupHan
   if (selected->nodes.empty())
     return make_no_match_error(fmt::format("the group has no member in '{}'", component.text),
                                selected->undecided);
-  if (!component.is_selector) selected->undecided = {};  // The open has decided this one member.
+  // A missing node changes nothing about one member, unless it claims the same rank.
+  if (!component.is_selector && !selected->is_contestable) selected->undecided = {};
   return selected;
 }
 
@@ -302,12 +311,8 @@ void GroupManager::start_member_lookup(GroupHandle parent, const Path& path, Cal
                                        Starter start) {
   const auto membership = select_subgroup(parent, path);
   if (!membership) return on_done(forward_error(membership));
-  PathLookup::Members members{handles_.at(parent).files.group, *membership};
-  // Missing nodes make a listing partial already, and may be among the missing members.
-  if (const Path& source = handles_.at(parent).path;
-      !is_merged_path(source) && source.get_selector_count() == 1 && source.components[1].is_selector &&
-      (*membership)->undecided.missing_nodes.count == 0)
-    members.absent_nodes = (*membership)->undecided.missing_members;
+  const PathLookup::Members members{handles_.at(parent).files.group, *membership,
+                                    has_node_selector(handles_.at(parent).path)};
   start_checked(path, std::move(on_done),
                 [this, start, members](const Path& checked_path, Callback<Value> on_answer) {
                   (lookup_.*start)(checked_path, members, std::move(on_answer));
@@ -370,12 +375,11 @@ void GroupManager::pin_files(GroupHandle subgroup, OpenMode mode, bool is_group,
     pinned.is_control |= files->write_access == WriteAccess::kControlCommands;
     on_done(files->member_error);
   };
-  start_pin(coordinator_,
+  start_pin(coordinator_, job_history_,
             {handle->membership,
              {handle->files, mode, choose_memory_use(handle->path, mode), checks_quorum},
              handle->path.options,
-             is_group,
-             is_merged_path(handle->path) ? &job_history_ : nullptr},
+             is_group},
             std::move(store_files));
 }
 
@@ -518,7 +522,7 @@ void GroupManager::read_file(GroupHandle handle, const ByteRange& range, Callbac
     const Bytes& bytes = collector.get_contents().front().bytes;
     on_done(FileContent{attach_reservation(bytes.owner ? bytes : make_bytes(std::string(bytes.view)),
                                            std::move(result->memory)),
-                        errors.empty() ? std::nullopt : std::optional(errors.back().error)});
+                        find_failure(accounting)});
   };
   queues_.enqueue_operation(
       open_handle->queue, parameters.deadlines.end,

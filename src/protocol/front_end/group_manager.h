@@ -101,8 +101,8 @@ class GroupManager final : public GroupService {
   ReadResources resources_;
   // For the members of a `ctl` group that are too many for the reserve of the budget.
   std::shared_ptr<MemoryBudget> control_budget_;
-  PathLookup lookup_;
   JobHistory job_history_;
+  PathLookup lookup_;
   SharedTrips<SharedOpen> shared_opens_;
   SharedTrips<Report> shared_reads_;
   OperationQueues queues_;

@@ -26,10 +26,10 @@ JobHistory::JobHistory(const Roster& roster) {
   for (const SavedJob& saved : decode_value<SavedJobs>(roster.get_job_history()).value_or(SavedJobs())) {
     JobObservations& job = update_job(saved.name);
     for (const auto& [size, ids] : saved.runs) job.runs.push_back({size, {ids.begin(), ids.end()}});
-    job.ambiguous_ranks = saved.ambiguous_ranks;
+    job.ambiguous.ranks = saved.ambiguous_ranks;
     for (const std::string& name :
          expand_node_names(saved.claiming_nodes).value_or(std::vector<std::string>())) {
-      if (const NodeId node = roster.find_daemon(name); node != kNoNode) job.claiming_nodes.insert(node);
+      if (const NodeId node = roster.find_daemon(name); node != kNoNode) job.ambiguous.nodes.insert(node);
     }
   }
 }
@@ -44,7 +44,7 @@ std::string JobHistory::encode_jobs(const Roster& roster) const {
   for (const auto& [name, job] : jobs_) {
     if (job.update_number < min_update_number) continue;
     SavedJob& saved = saved_jobs.emplace_back(
-        SavedJob{name, {}, job.ambiguous_ranks, roster.format_names(job.claiming_nodes)});
+        SavedJob{name, {}, job.ambiguous.ranks, roster.format_names(job.ambiguous.nodes)});
     for (const JobRun& run : job.runs) {
       const auto count = static_cast<ptrdiff_t>(std::min(run.run_ids.size(), kMaxSavedRunIdCount));
       saved.runs.emplace_back(run.estimated_size,
@@ -73,25 +73,12 @@ uint32_t JobHistory::update_size(const std::string& job_name, uint32_t size,
   return runs.emplace_back(std::move(current)).estimated_size;
 }
 
-void JobHistory::add_ambiguous_rank(const std::string& job_name, uint32_t rank, const RangeSet& nodes) {
-  JobObservations& job = update_job(job_name);
-  if (job.ambiguous_ranks.empty()) job.claiming_nodes = {};
-  job.ambiguous_ranks.insert(rank);
-  if (!job.claiming_nodes.includes(nodes)) job.claiming_nodes |= nodes;
-}
-
-JobObservations* JobHistory::find_job(const std::string& job_name) {
+AmbiguousRanks JobHistory::get_ambiguous_ranks(const std::string& job_name) const {
   const auto position = jobs_.find(job_name);
-  return position == jobs_.end() ? nullptr : &position->second;
+  return position == jobs_.end() ? AmbiguousRanks{} : position->second.ambiguous;
 }
 
-bool JobHistory::has_claiming_node(const RangeSet& nodes) const {
-  return !nodes.empty() && std::ranges::any_of(jobs_, [&](const auto& entry) {
-    return !entry.second.ambiguous_ranks.empty() && !(entry.second.claiming_nodes & nodes).empty();
-  });
-}
-
-JobObservations& JobHistory::update_job(const std::string& job_name) {
+JobHistory::JobObservations& JobHistory::update_job(const std::string& job_name) {
   constexpr size_t kMaxJobCount = 1024;
   if (jobs_.size() == kMaxJobCount && !jobs_.contains(job_name))
     jobs_.erase(

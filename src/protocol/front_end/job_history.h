@@ -16,12 +16,9 @@ struct JobRun {
   std::set<uint64_t> run_ids;
 };
 
-struct JobObservations {
-  std::vector<JobRun> runs;  // Of a job without a stated size, oldest first. They may turn out to be one.
-  // These ranks stay ambiguous until all of `claiming_nodes` have answered or were removed.
-  RangeSet ambiguous_ranks;
-  RangeSet claiming_nodes;
-  uint64_t update_number = 0;
+struct AmbiguousRanks {
+  RangeSet ranks;
+  RangeSet nodes;  // Each has claimed one of `ranks`.
 };
 
 class JobHistory {
@@ -34,12 +31,18 @@ class JobHistory {
   // Returns the largest `size` of the job's run. The run is new if no node has kept its element of `run_ids`.
   uint32_t update_size(const std::string& job_name, uint32_t size, const std::set<uint64_t>& run_ids,
                        bool has_missing_nodes);
-  void add_ambiguous_rank(const std::string& job_name, uint32_t rank, const RangeSet& nodes);
-  // Returns null for a job without observations.
-  JobObservations* find_job(const std::string& job_name);
-  bool has_claiming_node(const RangeSet& nodes) const;
+  AmbiguousRanks get_ambiguous_ranks(const std::string& job_name) const;
+  void set_ambiguous_ranks(const std::string& job_name, AmbiguousRanks ranks) {
+    update_job(job_name).ambiguous = std::move(ranks);
+  }
 
  private:
+  struct JobObservations {
+    std::vector<JobRun> runs;  // Of a job without a stated size, oldest first. They may turn out to be one.
+    AmbiguousRanks ambiguous;
+    uint64_t update_number = 0;
+  };
+
   // May evict the job that was updated least recently.
   JobObservations& update_job(const std::string& job_name);
 

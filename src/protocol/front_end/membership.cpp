@@ -41,7 +41,7 @@ FoldedSet fold_runs(std::span<const NameRun> runs) {
 }
 
 Membership select_indexes(const Membership& parent, const RangeSet& indexes) {
-  Membership selected{.ambiguous_ranks = parent.ambiguous_ranks};
+  Membership selected{.is_contestable = parent.is_contestable};
   selected.table.names = NameTable(parent.table.names.select_runs(indexes));
   std::vector<uint32_t>& offsets = selected.table.offsets;
   parent.nodes.for_each([&](uint64_t node) {

@@ -1,12 +1,10 @@
 // A group's fixed membership.
 #pragma once
 
-#include <map>
 #include <string_view>
 #include <vector>
 
 #include "base/common/job_survey.h"
-#include "base/common/qualified_rank.h"
 #include "base/common/undecided.h"
 #include "base/selectors/options.h"
 #include "base/sets/member_table.h"
@@ -28,8 +26,7 @@ struct Membership {
   Undecided undecided;
   std::vector<Share> shares;
   JobSurvey survey;
-  // The claiming nodes of each rank of a view that was ambiguous at the open, if a claimant may be no member.
-  std::map<QualifiedRank, RangeSet> ambiguous_ranks;
+  bool is_contestable = false;  // See RankRecord.
 };
 
 uint64_t count_storage_bytes(const Membership& membership);

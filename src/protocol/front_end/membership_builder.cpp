@@ -4,11 +4,7 @@
 #include <numeric>
 #include <system_error>
 
-#include "base/common/parsing.h"
-#include "protocol/front_end/job_alias.h"
-#include "protocol/front_end/rank_claims.h"
 #include "protocol/overlay/layout.h"
-#include "protocol/overlay/open_state.h"
 
 namespace tgfs {
 namespace {
@@ -20,27 +16,6 @@ uint64_t count_names(std::span<const NameRun> runs) {
 
 void append_runs(std::vector<NameRun>& runs, std::span<const NameRun> more, uint32_t repeat_count = 1) {
   for (; repeat_count > 0 && !more.empty(); --repeat_count) runs.insert(runs.end(), more.begin(), more.end());
-}
-
-// Appends `more` for each node of `span`, and the node of each new run to `nodes`.
-void append_span_runs(std::vector<NameRun>& runs, std::vector<NodeId>& nodes, const OpenSpan& span,
-                      std::span<const NameRun> more) {
-  for (uint32_t offset = 0; offset < span.node_count && !more.empty(); ++offset) {
-    append_runs(runs, more);
-    nodes.resize(runs.size(), span.first_node + offset);
-  }
-}
-
-// Returns the elements of `nodes` whose element of `runs` has a name at `indexes`. The first name has
-// `first_index`.
-RangeSet find_run_nodes(std::span<const NameRun> runs, std::span<const NodeId> nodes, const RangeSet& indexes,
-                        uint64_t first_index) {
-  RangeSet found;
-  for (size_t index = 0; index < runs.size(); first_index += runs[index++].count) {
-    if (!(indexes & RangeSet::from_range(first_index, first_index + runs[index].count)).empty())
-      found.insert(nodes[index]);
-  }
-  return found;
 }
 
 bool extend_run(NameRun& run, const NameRun& next) {
@@ -74,21 +49,6 @@ void append_node_runs(std::vector<NameRun>& runs, std::span<NameRun> node_runs, 
 bool is_job(const SelectorScope& scope) { return scope.job_size > 0; }
 bool is_job_without_size(const SelectorScope& scope) { return is_job(scope) && !scope.is_size_known; }
 
-// Renames each member whose name occurs more than once to `NODE/NAME`.
-void qualify_duplicates(MemberTable& table, const Roster& roster) {
-  const RangeSet duplicates = table.names.find_duplicates();
-  if (duplicates.empty()) return;
-  std::vector<NameRun> runs;
-  for (uint32_t index = 0; index < table.names.size(); ++index) {
-    std::string name = table.names.get_name(index);
-    if (duplicates.contains(index)) {
-      name = fmt::format("{}/{}", roster.get_entries()[table.get_node(index)].identity.name, name);
-    }
-    append_name(runs, name);
-  }
-  table.names = NameTable(std::move(runs));
-}
-
 // Appends the ranks that the size of a job implies. A rank in `members` is known not to be pruned.
 void append_implied_ranks(std::vector<NameRun>& runs, const std::string& prefix, const SelectorScope& scope,
                           const NameTable& members) {
@@ -100,15 +60,6 @@ void append_implied_ranks(std::vector<NameRun>& runs, const std::string& prefix,
       if (!is_pruned(scope.pruned_ranks, name.substr(prefix.size()))) append_name(runs, name);
     }
   }
-}
-
-// Returns what the component of `path` at `depth` is in the match `name`.
-std::string_view get_matched_component(const Path& path, size_t depth, std::string_view name) {
-  if (!path.components[depth].is_selector) return path.components[depth].text;
-  for (const PathComponent& component : std::span(path.components).first(depth)) {
-    if (component.is_selector) name.remove_prefix(name.find('/') + 1);
-  }
-  return name.substr(0, name.find('/'));
 }
 
 // Returns the names that `selector` asks for, or that a job's size implies, in each of `scopes`.
@@ -143,6 +94,20 @@ uint64_t count_further_unknown_nodes(const Roster& roster) {
 
 }  // namespace
 
+void qualify_duplicates(MemberTable& table, const Roster& roster) {
+  const RangeSet duplicates = table.names.find_duplicates();
+  if (duplicates.empty()) return;
+  std::vector<NameRun> runs;
+  for (uint32_t index = 0; index < table.names.size(); ++index) {
+    std::string name = table.names.get_name(index);
+    if (duplicates.contains(index)) {
+      name = fmt::format("{}/{}", roster.get_entries()[table.get_node(index)].identity.name, name);
+    }
+    append_name(runs, name);
+  }
+  table.names = NameTable(std::move(runs));
+}
+
 Status MembershipBuilder::add_records(std::string_view state) {
   const size_t previous_size = nodes_.size();
   Status status = for_each_open_span(state, [&](const OpenSpan& span, const OpenRecord& record) {
@@ -172,28 +137,19 @@ void MembershipBuilder::add_members(const OpenSpan& span, std::span<const NameRu
 }
 
 void MembershipBuilder::add_record(const OpenSpan& span, const OpenRecord& record) {
-  append_span_runs(excluded_, excluded_nodes_, span, record.excluded);
-  append_span_runs(claimed_ranks_, claiming_nodes_, span, record.claimed_ranks);
-  for (uint32_t offset = 0; offset < span.node_count && !record.implied_ranks.empty(); ++offset)
-    implied_ranks_[span.first_node + offset].insert(record.implied_ranks.begin(), record.implied_ranks.end());
-  for (const QualifiedRank& rank : record.visited_ranks) {
-    for (uint32_t offset = 0; offset < span.node_count; ++offset)
-      visited_ranks_.emplace(span.first_node + offset, rank);
-  }
+  append_runs(excluded_, record.excluded, span.node_count);
+  claims_.add_claims(span, get_claim_base(record.members), record.ranks.claims);
   for (const Absence& absence : record.undecided)
     add_cause(absence.names.empty() ? node_failures_ : undecided_, span, absence);
-  for (const Absence& absence : record.absent_ranks) {
-    Causes& causes = absence.cause.code == ENOTUNIQ ? undecided_ : absent_ranks_;
-    add_cause(absence.names.empty() ? unidentified_ranks_ : causes, span, absence);
-  }
+  for (const RankAbsence& absence : record.ranks.absences) absences_.emplace_back(span, absence);
   job_names_.insert(record.job_names.begin(), record.job_names.end());
-  if (!record.resolved_job_name.empty()) {
-    nodes_by_resolved_job_[record.resolved_job_name].insert_range(
+  if (!record.ranks.resolved_job_name.empty()) {
+    nodes_by_resolved_job_[record.ranks.resolved_job_name].insert_range(
         span.first_node, uint64_t{span.first_node} + span.node_count);
   }
   write_access_ = std::max(write_access_, record.write_access);
-  rank_depth_ = std::max(rank_depth_, record.rank_depth);
   is_exclusive_ &= record.is_exclusive;
+  is_contestable_ |= record.ranks.is_contestable;
   if (record.scopes == previous_scopes_) return;
   previous_scopes_ = record.scopes;
   for (const SelectorScope& scope : record.scopes) {
@@ -218,20 +174,25 @@ Result<Membership> MembershipBuilder::build_membership(const Path& path, const R
   auto membership = build_table(roster);
   if (!membership) return membership;
   JobSurvey survey = build_survey(membership->table);
-  if (const Status status = remove_other_jobs(path, *membership); !status) return forward_error(status);
-  if (is_exclusive_) remove_ambiguous_ranks(*membership, roster);
-  remove_members_of_ambiguous_ranks(path, *membership);
-  record_ambiguous_ranks(path, *membership, targets.missing_nodes);
-  remove_ranks_claimed_by(targets.missing_nodes, path, *membership);
-  remove_ambiguous_implied_ranks(roster, targets.missing_nodes, *membership);
-  apply_earlier_job_sizes(!targets.missing_nodes.empty());
+  membership->is_contestable = is_contestable_;
+  classify_absences();
+  auto removed_indexes = find_other_jobs(path, *membership);
+  if (!removed_indexes) return forward_error(removed_indexes);
+  const NameTable names = membership->table.names;
+  for (const auto& [indexes, nodes, cause] :
+       claims_.find_conflicts(*membership, roster, targets.answering_nodes, history_)) {
+    undecided_[cause] = {names.select_runs(indexes - *removed_indexes), nodes};
+    *removed_indexes |= indexes;
+  }
+  if (!removed_indexes->empty())
+    *membership = select_indexes(*membership, RangeSet::from_range(0, names.size()) - *removed_indexes);
+  apply_earlier_job_sizes(targets.undecided.missing_nodes.count > 0);
   membership->survey = std::move(survey);
   const auto missing = find_missing_members(path, membership->table.names);
   if (!missing) return forward_error(missing);
   explain_missing_members(path, *missing, roster, targets.undecided);
   membership->undecided = std::move(targets.undecided);
   membership->shares = compute_shares(path, *membership, targets.count, roster);
-  if (!is_exclusive_) qualify_duplicates(membership->table, roster);
   return membership;
 }
 
@@ -280,159 +241,38 @@ JobSurvey MembershipBuilder::build_survey(const MemberTable& table) const {
 }
 
 // Invariant: the ranks of a group belong to one job.
-Status MembershipBuilder::remove_other_jobs(const Path& path, Membership& membership) {
-  std::set<std::string> names;
-  for (const auto& [name, nodes] : nodes_by_resolved_job_) names.insert(name);
-  const std::optional<JobConflict> conflict = find_job_conflict(path, names);
-  if (!conflict) return {};
-  if (!conflict->exact_name) return tl::unexpected(conflict->cause);
-  const RangeSet& job_nodes = nodes_by_resolved_job_.at(*conflict->exact_name);
-  size_t claim_count = 0;
-  for (size_t index = 0; index < claimed_ranks_.size(); ++index) {
-    if (!job_nodes.contains(claiming_nodes_[index])) continue;
-    claiming_nodes_[claim_count] = claiming_nodes_[index];
-    claimed_ranks_[claim_count++] = claimed_ranks_[index];
-  }
-  claimed_ranks_.resize(claim_count);
+Result<RangeSet> MembershipBuilder::find_other_jobs(const Path& path, const Membership& membership) {
+  if (nodes_by_resolved_job_.size() <= 1) return {};
+  const size_t depth = is_merged_path(path) ? 1 : 3;
+  const std::string name =
+      path.components.size() > depth ? path.components[depth].text : format_components(path);
+  std::vector<std::string_view> jobs;
+  for (const auto& [job, nodes] : nodes_by_resolved_job_) jobs.emplace_back(job);
+  const Error cause{ENOTUNIQ, fmt::format("'{}' names several jobs: {:.1000}", name,
+                                          fmt::to_string(fmt::join(jobs, ", ")))};
+  if (!nodes_by_resolved_job_.contains(name)) return tl::unexpected(cause);
   const MemberTable& table = membership.table;
-  const RangeSet other_nodes = membership.nodes - job_nodes;
-  if (other_nodes.empty()) return {};
+  const RangeSet other_nodes = membership.nodes - nodes_by_resolved_job_.at(name);
   RangeSet indexes;
   other_nodes.for_each(
       [&](uint64_t node) { indexes.insert_range(table.offsets[node], table.offsets[node + 1]); });
-  absent_ranks_[conflict->cause] = {table.names.select_runs(indexes), other_nodes};
-  membership = select_indexes(membership, RangeSet::from_range(0, table.names.size()) - indexes);
-  return {};
+  if (!indexes.empty()) absent_ranks_[cause] = {table.names.select_runs(indexes), other_nodes};
+  return indexes;
 }
 
-// Invariant: no process stands for a rank that another one claims too, even one that `where` rejected. Two
-// jobs can have one name, and a rank can restart on another node between the two nodes' answers.
-void MembershipBuilder::remove_ambiguous_ranks(Membership& membership, const Roster& roster) {
-  const MemberTable& table = membership.table;
-  const RangeSet all = RangeSet::from_range(0, table.names.size());
-  NameTable claims = table.names;
-  if (!excluded_.empty() || !undecided_.empty()) {
-    std::vector<NameRun> runs = table.names.select_runs(all);
-    append_runs(runs, excluded_);
-    append_runs(runs, list_undecided_names());
-    claims = NameTable(std::move(runs));
-  }
-  const RangeSet duplicates = claims.find_duplicates();
-  const RangeSet ambiguous = duplicates & all;
-  if (ambiguous.empty()) return;
-  AffectedNames affected{table.names.select_runs(ambiguous),
-                         find_run_nodes(excluded_, excluded_nodes_, duplicates, table.names.size())};
-  ambiguous.for_each([&](uint64_t index) { affected.nodes.insert(table.get_node(index)); });
-  const std::string nodes = roster.format_names(affected.nodes);
-  const Error cause{ENOTUNIQ,
-                    fmt::format("ambiguous: more than one node claims the rank; the candidates' PIDs "
-                                "are in nodes/@{}/jobs/JOB/RANK/status",
-                                nodes)};
-  undecided_[cause] = std::move(affected);
-  membership = select_indexes(membership, all - ambiguous);
-}
-
-void MembershipBuilder::remove_members_of_ambiguous_ranks(const Path& path, Membership& membership) {
-  if (claimed_ranks_.empty() || rank_depth_ >= path.components.size()) return;
-  const NameTable claims(claimed_ranks_);
-  const RangeSet duplicates = claims.find_duplicates();
-  if (duplicates.empty()) return;
-  std::set<std::string> ambiguous_claims;
-  duplicates.for_each([&](uint64_t index) { ambiguous_claims.insert(claims.get_name(index)); });
-  const auto selector_count = std::ranges::count(std::span(path.components).first(rank_depth_ + 1), true,
-                                                 &PathComponent::is_selector);
-  const NameTable& names = membership.table.names;
-  RangeSet ambiguous;
-  for (uint32_t index = 0; index < names.size(); ++index) {
-    const std::string name = '/' + names.get_name(index) + '/';
-    size_t end = 0;
-    for (auto count = selector_count; count > 0; --count) end = name.find('/', end + 1);
-    if (ambiguous_claims.contains(name.substr(0, end + 1))) ambiguous.insert(index);
-  }
-  if (ambiguous.empty()) return;
-  undecided_[{ENOTUNIQ, "ambiguous: more than one process claims the rank"}] = {
-      names.select_runs(ambiguous), find_run_nodes(claimed_ranks_, claiming_nodes_, duplicates, 0)};
-  membership = select_indexes(membership, RangeSet::from_range(0, names.size()) - ambiguous);
-}
-
-std::optional<std::pair<std::string, uint32_t>> MembershipBuilder::identify_rank(
-    const Path& path, std::string_view name) const {
-  if (rank_depth_ == 0 || rank_depth_ >= path.components.size()) return std::nullopt;
-  const auto rank = parse_unsigned<uint32_t>(get_matched_component(path, rank_depth_, name));
-  if (!rank) return std::nullopt;
-  if (nodes_by_resolved_job_.size() == 1) return std::pair(nodes_by_resolved_job_.begin()->first, *rank);
-  return std::pair(std::string(get_matched_component(path, rank_depth_ - 1, name)), *rank);
-}
-
-void MembershipBuilder::record_ambiguous_ranks(const Path& path, const Membership& membership,
-                                               const RangeSet& missing_nodes) {
-  // Every claimant of a selected rank matches a path that ends with the rank or with one of its files.
-  // With `where`, a rank whose claimants are all rejected is not reported as ambiguous.
-  const bool has_all_claims = path.options.where.empty() && !membership.nodes.empty() &&
-                              nodes_by_resolved_job_.size() == 1 && rank_depth_ < path.components.size() &&
-                              rank_depth_ + 2 >= path.components.size() &&
-                              has_literal_component(path, 0, kJobsDirectory);
-  JobObservations* job = has_all_claims ? history_.find_job(nodes_by_resolved_job_.begin()->first) : nullptr;
-  if (job != nullptr && (job->claiming_nodes & missing_nodes).empty()) {
-    const PathComponent& component = path.components[rank_depth_];
-    std::exchange(job->ambiguous_ranks, {}).for_each([&](uint64_t rank) {
-      if (!component.matches_name(std::to_string(rank))) job->ambiguous_ranks.insert(rank);
-    });
-  }
-  for (const auto& [cause, affected] : undecided_) {
-    if (cause.code != ENOTUNIQ) continue;
-    for (const NameRun& run : affected.names) {
-      for (uint32_t index = 0; index < run.count; ++index) {
-        if (const auto rank = identify_rank(path, get_name(run, index)))
-          history_.add_ambiguous_rank(rank->first, rank->second, affected.nodes);
-      }
+void MembershipBuilder::classify_absences() {
+  // A selector's missing ranks follow from the members, but a literal rank may merely lack the file.
+  const bool has_literal_ranks = !has_scope(is_job);
+  for (auto& [span, absence] : std::exchange(absences_, {})) {
+    const bool is_ambiguous = absence.cause.code == ENOTUNIQ;
+    Absence named{.cause = std::move(absence.cause)};
+    if (!absence.rank) {
+      add_cause(unidentified_ranks_, span, std::move(named));
+    } else if (is_ambiguous || !has_literal_ranks || !claims_.has_claim(*absence.rank)) {
+      append_name(named.names, absence.name);
+      add_cause(is_ambiguous ? undecided_ : absent_ranks_, span, std::move(named));
     }
   }
-}
-
-void MembershipBuilder::remove_ranks_claimed_by(const RangeSet& missing_nodes, const Path& path,
-                                                Membership& membership) {
-  if (rank_depth_ == 0 || !history_.has_claiming_node(missing_nodes)) return;
-  const NameTable& names = membership.table.names;
-  RangeSet ambiguous;
-  RangeSet nodes;
-  for (uint32_t index = 0; index < names.size(); ++index) {
-    const auto rank = identify_rank(path, names.get_name(index));
-    if (!rank) continue;
-    const JobObservations* job = history_.find_job(rank->first);
-    if (job == nullptr || !job->ambiguous_ranks.contains(rank->second)) continue;
-    const RangeSet claiming_nodes = job->claiming_nodes & missing_nodes;
-    if (!claiming_nodes.empty()) ambiguous.insert(index);
-    nodes |= claiming_nodes;
-  }
-  if (ambiguous.empty()) return;
-  const Error cause{ENOTUNIQ, "ambiguous: a missing node also claimed the rank in its last answer"};
-  undecided_[cause] = {names.select_runs(ambiguous), nodes};
-  membership = select_indexes(membership, RangeSet::from_range(0, names.size()) - ambiguous);
-}
-
-void MembershipBuilder::remove_ambiguous_implied_ranks(const Roster& roster, const RangeSet& missing_nodes,
-                                                       Membership& membership) {
-  if (implied_ranks_.empty() && visited_ranks_.empty()) return;
-  const MemberTable& table = membership.table;
-  RankClaims claims;
-  for (const auto& [node, rank] : visited_ranks_) claims.add_claim(rank, node, {});
-  for (const auto& [node, ranks] : implied_ranks_) {
-    for (const auto& [name, rank] : ranks) claims.add_claim(rank, node, {});
-    if (!membership.nodes.contains(node)) continue;
-    for (uint32_t index = table.offsets[node]; index < table.offsets[node + 1]; ++index) {
-      if (const auto rank = ranks.find(table.names.get_name(index)); rank != ranks.end())
-        claims.add_claim(rank->second, node, RangeSet::from_range(index, index + 1));
-    }
-  }
-  const RankConflict conflict =
-      claims.find_conflict(history_, roster.get_nodes() - missing_nodes, missing_nodes);
-  // The open of a named group's file asks only the members for their claims.
-  if (!excluded_.empty() || !undecided_.empty() || !missing_nodes.empty())
-    membership.ambiguous_ranks = conflict.nodes_by_rank;
-  if (conflict.indexes.empty()) return;
-  undecided_[conflict.cause] = {table.names.select_runs(conflict.indexes), conflict.nodes};
-  membership = select_indexes(membership, RangeSet::from_range(0, table.names.size()) - conflict.indexes);
 }
 
 // A node on which all ranks have exited no longer has the job.
@@ -471,16 +311,9 @@ Result<std::vector<NameRun>> MembershipBuilder::find_missing_members(const Path&
   }
   // No selector implies a rank that the path names literally.
   if (absent_ranks_.empty() || has_scope(is_job)) return missing;
-  std::vector<NameRun> present_runs = excluded_;
-  for (const NameRun& run : claimed_ranks_) {
-    for (uint32_t index = 0; index < run.count; ++index) {
-      if (const std::string claim = get_name(run, index); claim.size() > 2)
-        append_name(present_runs, claim.substr(1, claim.size() - 2));
-    }
-  }
-  const NameTable present_names(std::move(present_runs));
+  const NameTable excluded_names(excluded_);
   for (const auto& [cause, affected] : absent_ranks_)
-    append_runs(missing, present_names.find_missing(members.find_missing(affected.names)));
+    append_runs(missing, excluded_names.find_missing(members.find_missing(affected.names)));
   return missing;
 }
 
@@ -512,8 +345,7 @@ std::vector<Share> MembershipBuilder::compute_shares(const Path& path, const Mem
   // The size of a single job shows what the missing nodes have of it.
   if (has_job && !has_scope(is_job_without_size) && path.get_selector_count() == 1) return shares;
   // A node that the selector names counts even if the roster lacks it.
-  const bool has_named_nodes =
-      !is_merged_path(path) && path.components.size() > 1 && path.components[1].names;
+  const bool has_named_nodes = has_node_selector(path) && path.components[1].names;
   // A literal name stands for one node at most.
   const bool is_one_node =
       !is_merged_path(path) && path.components.size() > 1 && !path.components[1].is_selector;

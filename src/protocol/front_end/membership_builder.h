@@ -2,23 +2,20 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
-#include <set>
 #include "base/selectors/path.h"
-#include "protocol/front_end/job_history.h"
-#include "protocol/front_end/membership.h"
-#include "protocol/overlay/open_state.h"
-#include "protocol/overlay/roster.h"
+#include "protocol/front_end/rank_claims.h"
 
 namespace tgfs {
 
 // The nodes that an open has asked.
 struct OpenTargets {
   uint64_t count = 0;
-  RangeSet missing_nodes;  // They gave no record.
-  Undecided undecided;     // Names `missing_nodes`.
+  RangeSet answering_nodes;
+  Undecided undecided;  // Names the others.
 };
 
 class MembershipBuilder {
@@ -28,14 +25,14 @@ class MembershipBuilder {
 
   // Adds the state of an OpenOperation. An error adds no members.
   Status add_records(std::string_view state);
-  // Call it once.
+  // Call it once. Two members can have one name; see `qualify_duplicates`.
   Result<Membership> build_membership(const Path& path, const Roster& roster, OpenTargets targets);
 
   WriteAccess get_write_access() const { return write_access_; }
   // See OpenRecord::is_exclusive.
   bool is_exclusive() const { return is_exclusive_; }
   uint64_t count_storage_bytes() const {
-    return (runs_.size() + excluded_.size() + claimed_ranks_.size()) * sizeof(NameRun);
+    return (runs_.size() + excluded_.size()) * sizeof(NameRun) + claims_.count_storage_bytes();
   }
   bool has_excluded_match() const { return !excluded_.empty(); }
   // Appends the nodes that have failed, but have sent a record for their claims. Its cause has no names.
@@ -66,21 +63,10 @@ class MembershipBuilder {
   void add_record(const OpenSpan& span, const OpenRecord& record);
   Result<Membership> build_table(const Roster& roster);
   JobSurvey build_survey(const MemberTable& table) const;
-  // Nodes can resolve one name to different jobs. Returns ENOTUNIQ if it is an alias of each.
-  Status remove_other_jobs(const Path& path, Membership& membership);
-  // Moves each rank that several processes claim from `membership` to `undecided_`.
-  void remove_ambiguous_ranks(Membership& membership, const Roster& roster);
-  // As `remove_ambiguous_ranks`, for members below a rank that its other claimant may lack.
-  void remove_members_of_ambiguous_ranks(const Path& path, Membership& membership);
-  // Returns the job name and the rank of the match `name`, if it is below a rank.
-  std::optional<std::pair<std::string, uint32_t>> identify_rank(const Path& path,
-                                                                std::string_view name) const;
-  void record_ambiguous_ranks(const Path& path, const Membership& membership, const RangeSet& missing_nodes);
-  // Moves each rank whose other claimant was on one of `missing_nodes` from `membership` to `undecided_`.
-  void remove_ranks_claimed_by(const RangeSet& missing_nodes, const Path& path, Membership& membership);
-  // As `remove_ambiguous_ranks`, for the members in `implied_ranks_`.
-  void remove_ambiguous_implied_ranks(const Roster& roster, const RangeSet& missing_nodes,
-                                      Membership& membership);
+  // Returns the indexes of the members whose nodes resolve the path's job name to another job than the one
+  // with that name, or ENOTUNIQ if it is an alias of each.
+  Result<RangeSet> find_other_jobs(const Path& path, const Membership& membership);
+  void classify_absences();
   void apply_earlier_job_sizes(bool has_missing_nodes);
   Result<std::vector<NameRun>> find_missing_members(const Path& path, const NameTable& members) const;
   void explain_missing_members(const Path& path, const std::vector<NameRun>& missing, const Roster& roster,
@@ -94,11 +80,8 @@ class MembershipBuilder {
   std::vector<NodeRuns> nodes_;
   std::vector<NameRun> runs_;
   std::vector<NameRun> excluded_;
-  std::vector<NodeId> excluded_nodes_;  // One for each element of `excluded_`.
-  std::vector<NameRun> claimed_ranks_;  // See OpenRecord.
-  std::vector<NodeId> claiming_nodes_;  // One for each element of `claimed_ranks_`.
-  std::map<NodeId, std::map<std::string, QualifiedRank>> implied_ranks_;  // See OpenRecord.
-  std::set<std::pair<NodeId, QualifiedRank>> visited_ranks_;
+  RankClaims claims_;
+  std::vector<std::pair<OpenSpan, RankAbsence>> absences_;
   Causes node_failures_;
   Causes undecided_;
   Causes absent_ranks_;
@@ -108,9 +91,12 @@ class MembershipBuilder {
   std::set<std::string> job_names_;
   std::map<std::string, RangeSet> nodes_by_resolved_job_;
   std::map<std::string, std::set<uint64_t>> run_ids_by_job_;
-  uint32_t rank_depth_ = 0;
   WriteAccess write_access_ = WriteAccess::kNone;
   bool is_exclusive_ = true;
+  bool is_contestable_ = false;
 };
+
+// Renames each member whose name occurs more than once to `NODE/NAME`.
+void qualify_duplicates(MemberTable& table, const Roster& roster);
 
 }  // namespace tgfs

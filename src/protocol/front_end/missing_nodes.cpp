@@ -2,6 +2,12 @@
 
 namespace tgfs {
 
+RangeSet find_answering_nodes(const Coverage& coverage) {
+  RangeSet nodes = coverage.covered;
+  for (const Failure& failure : coverage.failures) nodes -= failure.nodes;
+  return nodes;
+}
+
 Undecided find_missing_nodes(const Roster& roster, const RangeSet& targets, const Coverage& coverage) {
   Undecided undecided;
   RangeSet missing_nodes = targets - coverage.covered;

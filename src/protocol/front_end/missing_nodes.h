@@ -6,6 +6,9 @@
 
 namespace tgfs {
 
+// Returns the nodes that replied without an error.
+RangeSet find_answering_nodes(const Coverage& coverage);
+
 // Returns those of `targets` that did not reply, or replied with an error.
 Undecided find_missing_nodes(const Roster& roster, const RangeSet& targets, const Coverage& coverage);
 

@@ -10,7 +10,7 @@ namespace {
 
 struct OpenContext {
   Path path;
-  OpenMode mode = OpenMode::kRead;
+  std::optional<OpenMode> mode;
   RangeSet targets;
   std::optional<MembershipBuilder> builder;  // Empty after the open, or once `memory` has refused it.
   SharedReservation memory;
@@ -46,7 +46,7 @@ tl::unexpected<Error> explain_empty_group(const OpenContext& context, const Unde
                              undecided);
 }
 
-// A single file has no report that could name what is undecided, so its open decides or fails.
+// A missing node can make a single file a directory, or its rank ambiguous. It changes no other single file.
 Status decide_single_file(const OpenContext& context, const Roster& roster, Membership& membership) {
   if (membership.nodes.size() > 1) {
     return make_error(EISDIR, "several nodes have '{}', so it is a directory of {}",
@@ -59,29 +59,25 @@ Status decide_single_file(const OpenContext& context, const Roster& roster, Memb
     if (cause.error.code == ENOTUNIQ)
       return make_error(ENOTUNIQ, "{} (on {})", cause.error.message, cause.nodes);
   }
-  membership.undecided = {};
+  if (!membership.is_contestable) membership.undecided = {};
   return {};
-}
-
-RangeSet find_answering_nodes(const Coverage& coverage) {
-  RangeSet nodes = coverage.covered;
-  for (const Failure& failure : coverage.failures) nodes -= failure.nodes;
-  return nodes;
 }
 
 Result<Membership> finish_open(OpenContext& context, const Roster& roster, Coverage coverage) {
   if (coverage.violation) return tl::unexpected(*coverage.violation);
   if (!context.memory_status) return forward_error(context.memory_status);
   context.builder->append_node_failures(coverage.failures);
-  auto membership = context.builder->build_membership(
-      context.path, roster,
-      {context.targets.size(), context.targets - find_answering_nodes(coverage),
-       find_missing_nodes(roster, context.targets, coverage)});
+  auto membership =
+      context.builder->build_membership(context.path, roster,
+                                        {context.targets.size(), find_answering_nodes(coverage),
+                                         find_missing_nodes(roster, context.targets, coverage)});
   if (!membership) return membership;
   if (membership->nodes.empty()) {
     if (auto refusal = find_refusal(roster, context.targets, coverage)) return tl::unexpected(*refusal);
     return explain_empty_group(context, membership->undecided);
   }
+  if (!context.mode) return membership;
+  if (!context.builder->is_exclusive()) qualify_duplicates(membership->table, roster);
   if (context.path.get_selector_count() == 0) {
     if (const Status status = decide_single_file(context, roster, *membership); !status)
       return forward_error(status);
@@ -95,8 +91,8 @@ Result<Membership> finish_open(OpenContext& context, const Roster& roster, Cover
   return membership;
 }
 
-// Runs `open` after another trip, which finds the names of the long selector that each node has. A node that
-// does not answer that trip within half of the time is missing.
+// Runs `open` after another round trip, which finds the names of the long selector that each node has. A node
+// that does not answer that within half of the time is missing.
 void start_split_open(Coordinator& coordinator, const std::shared_ptr<SelectorSplitter>& splitter,
                       Exchange open) {
   const uint64_t number = coordinator.begin_operation();
@@ -129,9 +125,10 @@ void start_split_open(Coordinator& coordinator, const std::shared_ptr<SelectorSp
 void start_open(Coordinator& coordinator, JobHistory& history, const OpenParameters& parameters,
                 Callback<OpenedGroup> on_done) {
   const auto& [path, mode, first_read, budget, fallback_budget] = parameters;
-  const auto context = std::make_shared<OpenContext>(OpenContext{
-      path, mode, select_targets(coordinator.get_roster(), path), MembershipBuilder(history),
-      std::make_shared<MemoryReservation>(budget, choose_memory_use(path, mode)), fallback_budget});
+  const MemoryUse memory_use = mode ? choose_memory_use(path, *mode) : MemoryUse::kAny;
+  const auto context = std::make_shared<OpenContext>(
+      OpenContext{path, mode, select_targets(coordinator.get_roster(), path), MembershipBuilder(history),
+                  std::make_shared<MemoryReservation>(budget, memory_use), fallback_budget});
   const uint64_t number = coordinator.begin_operation();
   coordinator.add_group(number);
   auto report_group = [&coordinator, &history, context, number,
@@ -141,9 +138,10 @@ void start_open(Coordinator& coordinator, JobHistory& history, const OpenParamet
     coordinator.end_operation(number);
     auto membership = finish_open(*context, coordinator.get_roster(), coverage);
     const WriteAccess access = membership ? context->builder->get_write_access() : WriteAccess::kNone;
+    const bool is_exclusive = membership && context->builder->is_exclusive();
     context->release_builder();
     coordinator.save_job_history(history.encode_jobs(coordinator.get_roster()));
-    if (membership) return on_done(OpenedGroup{number, std::move(*membership), access});
+    if (membership) return on_done(OpenedGroup{number, std::move(*membership), access, is_exclusive});
     coordinator.remove_group(number);
     on_done(forward_error(membership));
   };
@@ -155,7 +153,7 @@ void start_open(Coordinator& coordinator, JobHistory& history, const OpenParamet
                 .on_state = [context](std::string_view state) { return context->add_records(state); },
                 .on_done = std::move(report_group)};
   std::get<OpenOperation>(open.body).survey_kind = path.options.survey_kind;
-  std::get<OpenOperation>(open.body).memory_use = choose_memory_use(path, mode);
+  std::get<OpenOperation>(open.body).memory_use = memory_use;
   if (first_read) {
     std::get<OpenOperation>(open.body).first_read = first_read->make_request(context->targets.size());
     open.on_first_read = std::bind_front(&FirstRead::add_result, first_read);

@@ -1,4 +1,4 @@
-// Fixes a group's membership in one trip through the tree, and applies the quorum.
+// Fixes a group's membership in one round trip through the tree, and applies the quorum.
 #pragma once
 
 #include "protocol/front_end/first_read.h"
@@ -13,11 +13,13 @@ struct OpenedGroup {
   uint64_t id = 0;  // The receiver passes it to Coordinator::remove_group when the group is closed.
   Membership membership;
   WriteAccess write_access = WriteAccess::kNone;
+  bool is_exclusive = true;  // See OpenRecord.
 };
 
 struct OpenParameters {
   const Path& path;
-  OpenMode mode = OpenMode::kRead;
+  // Empty for a lookup or listing, whose members are files or directories, and which has no quorum.
+  std::optional<OpenMode> mode;
   std::shared_ptr<FirstRead> first_read;  // If set, the open carries it and adds its results.
   std::shared_ptr<MemoryBudget> budget;
   std::shared_ptr<MemoryBudget> fallback_budget;  // If set, takes what `budget` refuses.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/front_end/job_alias.h"
 #include "protocol/front_end/missing_nodes.h"
 #include "protocol/front_end/selector_split.h"
 #include "protocol/front_end/targets.h"
@@ -46,28 +45,34 @@ bool is_roster_directory(const Path& path, const RangeSet& targets) {
                                        has_literal_component(path, 0, kViewsDirectory)));
 }
 
-// Invariant: the ranks of a listing belong to one job.
-Status remove_other_jobs(const Path& path, std::vector<ListingEntry>& entries) {
-  std::set<std::string> names;
-  for (const ListingEntry& entry : entries) names.insert(entry.resolved_job_name);
-  names.erase("");
-  const std::optional<JobConflict> conflict = find_job_conflict(path, names);
-  if (!conflict) return {};
-  if (!conflict->exact_name) return tl::unexpected(conflict->cause);
-  std::erase_if(entries,
-                [&](const ListingEntry& entry) { return entry.resolved_job_name != conflict->exact_name; });
-  return {};
+// A listing names the nodes that may have further entries. A rank that has exited has none.
+Undecided add_undecided_nodes(Undecided undecided, const PathLookup::Members& members) {
+  std::vector<NameRun> nodes;
+  const auto add_nodes = [&nodes](const std::string& names) {
+    for (const NameRun& run : NameSet::parse(names).value().get_runs()) {
+      if ((run.prefix + run.suffix).find('/') == std::string::npos) nodes.push_back(run);
+    }
+  };
+  const Undecided& open_undecided = members.membership->undecided;
+  add_nodes(undecided.missing_nodes.names);
+  add_nodes(open_undecided.missing_nodes.names);
+  if (members.has_node_names) add_nodes(open_undecided.missing_members.names);
+  for (const ErrorRecord& cause : open_undecided.causes) {
+    if (cause.error.code == ESRCH) continue;
+    add_nodes(cause.nodes);
+    undecided.causes.push_back(cause);
+  }
+  undecided.missing_nodes = fold_runs(nodes);
+  return undecided;
 }
 
-void add_missing_nodes(Undecided& undecided, const FoldedSet& nodes) {
-  if (nodes.count == 0) return;
-  undecided.missing_nodes.names += (undecided.missing_nodes.count > 0 ? "," : "") + nodes.names;
-  undecided.missing_nodes.count += nodes.count;
+Path remove_first_component(const Path& path) {
+  return {{path.components.begin() + 1, path.components.end()}};
 }
 
-std::vector<NameRun> list_node_names(const Roster& roster, const RangeSet& nodes) {
+std::vector<NameRun> list_node_names(const Roster& roster) {
   std::vector<NameRun> names;
-  (nodes - roster.get_unknown_nodes()).for_each([&](uint64_t node) {
+  (roster.get_nodes() - roster.get_unknown_nodes()).for_each([&](uint64_t node) {
     append_name(names, roster.get_entries()[node].identity.name);
   });
   return names;
@@ -78,9 +83,8 @@ constexpr uint64_t kBytesPerListingEntry = 640;
 
 // Runs of different nodes can overlap. Only the names in an overlap are expanded.
 Result<Listing> build_listing(const Path& path, std::vector<ListingEntry> entries, Undecided undecided,
-                              const std::shared_ptr<MemoryBudget>& budget) {
-  if (const Status status = remove_other_jobs(path, entries); !status) return forward_error(status);
-  const bool is_partial = !undecided.empty();
+                              bool is_exclusive, const std::shared_ptr<MemoryBudget>& budget) {
+  const bool is_partial = !is_exclusive && !undecided.empty();
   std::ranges::stable_sort(
       entries, {}, [](const ListingEntry& entry) { return std::tie(entry.names.prefix, entry.names.first); });
   std::vector<NameRun> runs;
@@ -128,13 +132,13 @@ struct PathLookup::Query {
   uint64_t number = 0;
   SharedReservation memory;       // Counts `states` and their merging.
   SharedReservation rank_memory;  // Counts `scattered_ranks`, and entries that are not yet in `states`.
-  std::map<std::string, std::vector<uint64_t>> scattered_ranks;  // By job.
+  std::vector<uint64_t> scattered_ranks;
   GatherId exchange = 0;
   std::vector<std::string> states;
   Coordinator::TimerId conflict_timer;
   bool is_decided = false;  // No further answer could change the result.
   Status listing_status;
-  FoldedSet unselected_nodes;  // They missed the selection of a named group, and may have members too.
+  Members members;
 
   static uint64_t estimate_merge_bytes(std::string_view state) {
     return ByteReader(state).read_count() * kBytesPerListingEntry + 5 * state.size();
@@ -165,9 +169,8 @@ struct PathLookup::Query {
                                names.prefix.empty() && names.suffix.empty();
       if (is_rank_run && names.count <= kMaxShortRunLength) {
         if (Status status = rank_memory->grow(2 * sizeof(uint64_t) * names.count); !status) return status;
-        std::vector<uint64_t>& ranks = scattered_ranks[entry.resolved_job_name];
         for (uint64_t index = 0; index < names.count; ++index)
-          ranks.push_back(names.first + index * names.stride);
+          scattered_ranks.push_back(names.first + index * names.stride);
       } else {
         if (Status status = rank_memory->grow(2 * sizeof(entry)); !status) return status;
         others.push_back(std::move(entry));
@@ -180,23 +183,20 @@ struct PathLookup::Query {
   }
 
   Status add_scattered_ranks() {
-    for (auto& [job_name, ranks] : std::exchange(scattered_ranks, {})) {
-      std::ranges::sort(ranks);
-      std::vector<ListingEntry> entries;
-      for (const uint64_t rank : ranks) {
-        if (!entries.empty() && rank <= entries.back().names.first + entries.back().names.count) {
-          entries.back().names.count = static_cast<uint32_t>(rank - entries.back().names.first + 1);
-          continue;
-        }
-        if (Status status = rank_memory->grow(2 * sizeof(ListingEntry)); !status) return status;
-        entries.push_back(
-            {.names = {.first = rank}, .attributes = kDirectoryAttributes, .resolved_job_name = job_name});
+    if (scattered_ranks.empty()) return {};
+    std::ranges::sort(scattered_ranks);
+    std::vector<ListingEntry> entries;
+    for (const uint64_t rank : std::exchange(scattered_ranks, {})) {
+      if (!entries.empty() && rank <= entries.back().names.first + entries.back().names.count) {
+        entries.back().names.count = static_cast<uint32_t>(rank - entries.back().names.first + 1);
+        continue;
       }
-      const std::string state = encode_value(std::exchange(entries, {}));
-      rank_memory->force_size(0);
-      if (Status status = add_runs(state); !status) return status;
+      if (Status status = rank_memory->grow(2 * sizeof(ListingEntry)); !status) return status;
+      entries.push_back({.names = {.first = rank}, .attributes = kDirectoryAttributes});
     }
-    return {};
+    const std::string state = encode_value(std::exchange(entries, {}));
+    rank_memory->force_size(0);
+    return add_runs(state);
   }
 
   Result<std::vector<ListingEntry>> merge_states() const {
@@ -208,7 +208,7 @@ struct PathLookup::Query {
     if (!listing_status) return forward_error(listing_status);
     // Invariant: "not found" needs the answer of every target, and a listing without one is partial.
     Undecided undecided = is_decided ? Undecided{} : find_missing_nodes(roster, targets, coverage);
-    if (!is_decided) add_missing_nodes(undecided, unselected_nodes);
+    if (!is_decided && members.membership) undecided = add_undecided_nodes(std::move(undecided), members);
     if (!states.empty()) {
       return merge_states().map([&](std::vector<ListingEntry>&& entries) {
         return Answer{std::move(entries), undecided};
@@ -219,8 +219,9 @@ struct PathLookup::Query {
   }
 };
 
-void PathLookup::query_nodes(const Path& path, bool is_listing, const RangeSet& targets,
-                             const Deadlines& deadlines, const Members& members, Callback<Answer> on_done) {
+void PathLookup::query_nodes(const Path& path, const Path& node_path, bool is_listing,
+                             const RangeSet& targets, const Deadlines& deadlines, const Members& members,
+                             Callback<Answer> on_done) {
   const auto query = std::make_shared<Query>(
       Query{path, targets, std::move(on_done), coordinator_.begin_operation(),
             std::make_shared<MemoryReservation>(budget_), std::make_shared<MemoryReservation>(budget_)});
@@ -251,38 +252,51 @@ void PathLookup::query_nodes(const Path& path, bool is_listing, const RangeSet& 
     }
     return {};
   };
-  Exchange exchange{.operation_number = query->number,
-                    .targets = targets,
-                    .deadlines = deadlines,
-                    .on_state = std::move(add_state),
-                    .on_done = finish_query};
-  if (members.membership) {
-    const Path relative_path{{path.components.begin() + 1, path.components.end()}};
-    exchange.body = LookupOperation{format_components(relative_path), is_listing, members.group};
-    exchange.arguments = members.membership->selections;
-    query->unselected_nodes = members.membership->undecided.missing_nodes;
-  } else {
-    exchange.body = LookupOperation{format_components(widen_node_selector(path)), is_listing};
-  }
+  Exchange exchange{
+      .operation_number = query->number,
+      .body = LookupOperation{format_components(node_path), is_listing, members.group, members.is_merged},
+      .targets = targets,
+      .deadlines = deadlines,
+      .on_state = std::move(add_state),
+      .on_done = finish_query};
+  if (members.membership) exchange.arguments = members.membership->selections;
+  query->members = members;
   query->exchange = coordinator_.start_exchange(std::move(exchange));
+}
+
+void PathLookup::resolve_path(Path path, Duration timeout, Callback<OpenedGroup> on_done) {
+  path.options = {.timeout = timeout, .where = path.options.where};
+  start_open(coordinator_, history_, {.path = path, .budget = budget_}, std::move(on_done));
 }
 
 void PathLookup::stat_path(const Path& path, Callback<FileStatus> on_done) {
   const RangeSet targets = select_targets(coordinator_.get_roster(), path);
   if (is_roster_directory(path, targets)) return on_done(FileStatus{kDirectoryAttributes});
-  query_status(path, targets, {}, std::move(on_done));
+  // `where` examines the process at the end of a file's path, so it decides nothing about a directory.
+  auto apply_predicate = [this, path, end_time = coordinator_.get_time() + path.options.timeout / 2,
+                          on_done = std::move(on_done)](const Result<FileStatus>& status) {
+    if (!status || status->attributes.type == FileType::kDirectory || path.options.where.empty())
+      return on_done(status);
+    resolve_path(path, std::max(end_time - coordinator_.get_time(), kMinTimeout),
+                 [this, status, on_done](const Result<OpenedGroup>& group) {
+                   if (group) coordinator_.remove_group(group->id);
+                   on_done(group ? status : forward_error(group));
+                 });
+  };
+  query_status(path, widen_node_selector(path), targets, {}, std::move(apply_predicate));
 }
 
 void PathLookup::stat_member_path(const Path& path, const Members& members, Callback<FileStatus> on_done) {
-  query_status(path, members.membership->nodes, members, std::move(on_done));
+  query_status(path, remove_first_component(path), members.membership->nodes, members, std::move(on_done));
 }
 
 void PathLookup::list_member_directory(const Path& path, const Members& members, Callback<Listing> on_done) {
-  query_listing(path, members.membership->nodes, members, std::move(on_done));
+  query_listing(path, remove_first_component(path), members.membership->nodes,
+                coordinator_.compute_deadlines(path.options.timeout), members, std::move(on_done));
 }
 
-void PathLookup::query_status(const Path& path, const RangeSet& targets, const Members& members,
-                              Callback<FileStatus> on_done) {
+void PathLookup::query_status(const Path& path, const Path& node_path, const RangeSet& targets,
+                              const Members& members, Callback<FileStatus> on_done) {
   const Digest key = compute_digest(format_components(path));
   const Callback<Answer> report_status = [this, path, key,
                                           on_done = std::move(on_done)](const Result<Answer>& answer) {
@@ -293,18 +307,19 @@ void PathLookup::query_status(const Path& path, const RangeSet& targets, const M
   };
   const Deadlines deadlines = coordinator_.compute_deadlines(path.options.timeout);
   const RangeSet live_targets = targets - coordinator_.get_roster().get_failed_daemons();
-  if (live_targets.size() <= 1) return query_nodes(path, false, targets, deadlines, members, report_status);
+  if (live_targets.size() <= 1)
+    return query_nodes(path, node_path, false, targets, deadlines, members, report_status);
 
   const auto hint = hints_.find(key);
   const uint64_t first_node =
       hint != hints_.end() && live_targets.contains(hint->second) ? hint->second : live_targets.front();
-  query_nodes(path, false, RangeSet::from_value(first_node),
+  query_nodes(path, node_path, false, RangeSet::from_value(first_node),
               coordinator_.compute_deadlines(std::min(kHintTimeout, path.options.timeout / 4)), members,
-              [this, path, targets, deadlines, members, report_status](Result<Answer> answer) {
-                // Invariant: a hint can save a trip, but cannot change the answer. One node cannot prove that
-                // a path is absent, or that no other node has the file.
+              [this, path, node_path, targets, deadlines, members, report_status](Result<Answer> answer) {
+                // Invariant: a hint can save a round trip, but cannot change the answer. One node cannot
+                // prove that a path is absent, or that no other node has the file.
                 if (answer && is_conclusive(path, answer->entries)) return report_status(std::move(answer));
-                query_nodes(path, false, targets, deadlines, members, report_status);
+                query_nodes(path, node_path, false, targets, deadlines, members, report_status);
               });
 }
 
@@ -313,28 +328,37 @@ void PathLookup::list_directory(const Path& path, Callback<Listing> on_done) {
   Listing listing;
   if (path.components.size() == 1 && !is_merged_path(path)) {
     listing.undecided = find_missing_nodes(roster, roster.get_unknown_nodes(), {});
-    for (NameRun& run : list_node_names(roster, roster.get_nodes()))
-      listing.add_run(std::move(run), kDirectoryAttributes);
+    for (NameRun& run : list_node_names(roster)) listing.add_run(std::move(run), kDirectoryAttributes);
     return on_done(std::move(listing));
   }
   const RangeSet targets = select_targets(roster, path);
   if (targets.empty() && is_roster_directory(path, targets)) return on_done(std::move(listing));
-  Members members;
-  if (!is_merged_path(path) && path.components[1].names && roster.get_unknown_nodes().empty()) {
-    members.absent_nodes = fold_runs(
-        NameTable(list_node_names(roster, targets)).find_missing(path.components[1].names->get_runs()));
-  }
-  query_listing(path, targets, members, std::move(on_done));
+  const Deadlines deadlines = coordinator_.compute_deadlines(path.options.timeout);
+  // One directory of one node has nothing to resolve.
+  if (!is_merged_path(path) && path.get_selector_count() == 0)
+    return query_listing(path, path, targets, deadlines, {}, std::move(on_done));
+  resolve_path(path, path.options.timeout * 3 / 4,
+               [this, path, deadlines, on_done = std::move(on_done)](Result<OpenedGroup> group) {
+                 if (!group) return on_done(forward_error(group));
+                 const Members members{group->id, std::make_shared<Membership>(std::move(group->membership)),
+                                       has_node_selector(path), is_merged_path(path), group->is_exclusive};
+                 query_listing(path, {}, members.membership->nodes, deadlines, members,
+                               [this, id = group->id, on_done](Result<Listing> listing) {
+                                 coordinator_.remove_group(id);
+                                 on_done(std::move(listing));
+                               });
+               });
 }
 
-void PathLookup::query_listing(const Path& path, const RangeSet& targets, const Members& members,
+void PathLookup::query_listing(const Path& path, const Path& node_path, const RangeSet& targets,
+                               const Deadlines& deadlines, const Members& members,
                                Callback<Listing> on_done) {
   query_nodes(
-      path, true, targets, coordinator_.compute_deadlines(path.options.timeout), members,
-      [this, path, absent_nodes = members.absent_nodes, on_done = std::move(on_done)](Result<Answer> answer) {
+      path, node_path, true, targets, deadlines, members,
+      [this, path, is_exclusive = members.is_exclusive, on_done = std::move(on_done)](Result<Answer> answer) {
         if (!answer) return on_done(forward_error(answer));
-        add_missing_nodes(answer->undecided, absent_nodes);
-        on_done(build_listing(path, std::move(answer->entries), std::move(answer->undecided), budget_));
+        on_done(build_listing(path, std::move(answer->entries), std::move(answer->undecided), is_exclusive,
+                              budget_));
       });
 }
 

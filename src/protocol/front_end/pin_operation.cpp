@@ -1,6 +1,7 @@
 #include "protocol/front_end/pin_operation.h"
 
 #include "protocol/front_end/accounting.h"
+#include "protocol/front_end/missing_nodes.h"
 #include "protocol/front_end/rank_claims.h"
 
 namespace tgfs {
@@ -30,21 +31,26 @@ Status check_pinned_quorum(const Quorum& quorum, const Accounting& accounting) {
 // runs the operation after the open has returned could find a later process or file.
 std::shared_ptr<const Membership> select_pinned_files(std::shared_ptr<const Membership> membership,
                                                       const RangeSet& late_nodes,
-                                                      const RankConflict& conflict, const Roster& roster) {
-  if (late_nodes.empty() && conflict.indexes.empty() && membership->selections.empty()) return membership;
+                                                      std::span<const RankConflict> conflicts,
+                                                      const Roster& roster) {
+  if (late_nodes.empty() && conflicts.empty() && membership->selections.empty()) return membership;
   auto pinned = std::make_shared<Membership>(*membership);
   pinned->selections.clear();
-  if (!conflict.indexes.empty()) {
+  if (!conflicts.empty()) {
     const NameTable& names = membership->table.names;
-    *pinned = select_indexes(*pinned, RangeSet::from_range(0, names.size()) - conflict.indexes);
-    Undecided& undecided = pinned->undecided = membership->undecided;
-    std::vector<NameRun> missing = names.select_runs(conflict.indexes);
-    undecided.causes.push_back(
-        {fold_runs(missing).names, roster.format_names(conflict.nodes), conflict.cause});
+    Undecided undecided = membership->undecided;
+    RangeSet ambiguous_indexes;
+    for (const auto& [indexes, nodes, cause] : conflicts) {
+      undecided.causes.push_back({names.format_names(indexes), roster.format_names(nodes), cause});
+      ambiguous_indexes |= indexes;
+    }
+    std::vector<NameRun> missing = names.select_runs(ambiguous_indexes);
     if (undecided.missing_members.count > 0)
       std::ranges::copy(NameSet::parse(undecided.missing_members.names).value().get_runs(),
                         std::back_inserter(missing));
     undecided.missing_members = fold_runs(missing);
+    *pinned = select_indexes(*pinned, RangeSet::from_range(0, names.size()) - ambiguous_indexes);
+    pinned->undecided = std::move(undecided);
   }
   // No late node has a selection yet, because it has claimed no rank.
   late_nodes.for_each(
@@ -53,50 +59,19 @@ std::shared_ptr<const Membership> select_pinned_files(std::shared_ptr<const Memb
   return pinned;
 }
 
-Status add_pin_records(std::string_view state, const Membership& membership, PinnedFiles& files,
-                       RankClaims& claims) {
+Status add_pin_records(std::string_view state, PinnedFiles& files, RankClaims& claims) {
   return catch_decode_error([&]() -> Status {
     for (ByteReader reader(state); reader.get_remaining_size() > 0;) {
       PinRecord record;
       reader.read(record);
       files.write_access = std::max(files.write_access, record.write_access);
-      for (const QualifiedRank& rank : record.visited_ranks) claims.add_claim(rank, record.node, {});
-      if (record.implied_ranks.empty() || !membership.nodes.contains(record.node)) continue;
-      const Range indexes = membership.table.get_indexes({record.node, record.node + 1});
-      for (const auto& [position, rank] : record.implied_ranks) {
-        if (const uint64_t index = indexes.begin + position; index < indexes.end)
-          claims.add_claim(rank, record.node, RangeSet::from_range(index, index + 1));
-      }
+      claims.add_claims({record.node}, 0, record.claims);
     }
     return {};
   });
 }
 
-// A node with several claimants fails its lookup, and claims no rank. That makes the rank ambiguous in the
-// same directory of each other node.
-void add_local_conflicts(const Accounting& accounting, const Roster& roster, const RangeSet& claimed_indexes,
-                         RankConflict& conflict) {
-  const MemberTable& table = accounting.get_membership().table;
-  const auto get_unqualified_name = [&](uint64_t index) {
-    const std::string prefix = roster.get_entries()[table.get_node(index)].identity.name + '/';
-    const std::string name = table.names.get_name(index);
-    return name.substr(name.starts_with(prefix) ? prefix.size() : 0);
-  };
-  std::set<std::string> ambiguous_names;
-  for (const ErrorRecord& record : accounting.get_errors()) {
-    if (record.error.code != ENOTUNIQ || record.members.empty()) continue;
-    table.names.find_indexes(NameSet::parse(record.members).value()).for_each([&](uint64_t index) {
-      ambiguous_names.insert(get_unqualified_name(index));
-    });
-  }
-  claimed_indexes.for_each([&](uint64_t index) {
-    if (!ambiguous_names.contains(get_unqualified_name(index))) return;
-    conflict.indexes.insert(index);
-    conflict.nodes.insert(table.get_node(index));
-  });
-}
-
-Result<PinnedFiles> finish_pin(const PinParameters& parameters, const Roster& roster,
+Result<PinnedFiles> finish_pin(const PinParameters& parameters, const Roster& roster, JobHistory& history,
                                const Coverage& coverage, const RankClaims& claims, PinnedFiles files) {
   if (coverage.violation) return tl::unexpected(*coverage.violation);
   Accounting accounting(*parameters.membership, roster, coverage, parameters.options.timeout,
@@ -111,16 +86,13 @@ Result<PinnedFiles> finish_pin(const PinParameters& parameters, const Roster& ro
                       fmt::join(parameters.operation.files.relative_path, "/"));
   }
   const RangeSet late_nodes = parameters.membership->nodes - coverage.covered;
-  RankConflict conflict;
-  if (parameters.job_history != nullptr) {
-    conflict = claims.find_conflict(*parameters.job_history, coverage.covered,
-                                    late_nodes | roster.get_failed_daemons());
-    add_local_conflicts(accounting, roster, claims.collect_indexes(), conflict);
-  }
-  files.membership = select_pinned_files(parameters.membership, late_nodes, conflict, roster);
+  const auto conflicts =
+      claims.find_conflicts(*parameters.membership, roster, find_answering_nodes(coverage), history);
+  files.membership = select_pinned_files(parameters.membership, late_nodes, conflicts, roster);
   if (files.membership->nodes.empty())
     return make_no_match_error("no member has the file", files.membership->undecided);
-  accounting.exclude_members(conflict.indexes, Outcome::kFailed, conflict.cause);
+  for (const RankConflict& conflict : conflicts)
+    accounting.exclude_members(conflict.indexes, Outcome::kFailed, conflict.cause);
   if (errors.empty()) return files;
   const ErrorRecord& record = errors.front();
   files.member_error = {record.error.code, fmt::format("{}: {}", record.members, record.error.message)};
@@ -129,20 +101,19 @@ Result<PinnedFiles> finish_pin(const PinParameters& parameters, const Roster& ro
 
 }  // namespace
 
-void start_pin(Coordinator& coordinator, const PinParameters& parameters, Callback<PinnedFiles> on_done) {
+void start_pin(Coordinator& coordinator, JobHistory& history, const PinParameters& parameters,
+               Callback<PinnedFiles> on_done) {
   const auto files = std::make_shared<PinnedFiles>(PinnedFiles{coordinator.begin_operation()});
   coordinator.add_group(files->group);
   const auto claims = std::make_shared<RankClaims>();
-  for (const auto& entry : parameters.membership->ambiguous_ranks)
-    entry.second.for_each([&](uint64_t node) { claims->add_claim(entry.first, node, {}); });
-  auto add_state = [membership = parameters.membership, files, claims](std::string_view state) {
-    return add_pin_records(state, *membership, *files, *claims);
+  auto add_state = [files, claims](std::string_view state) {
+    return add_pin_records(state, *files, *claims);
   };
-  auto report_files = [&coordinator, parameters, files, claims,
+  auto report_files = [&coordinator, &history, parameters, files, claims,
                        on_done = std::move(on_done)](const Coverage& coverage) {
     coordinator.end_operation(files->group);
     const Result<PinnedFiles> result =
-        finish_pin(parameters, coordinator.get_roster(), coverage, *claims, *files);
+        finish_pin(parameters, coordinator.get_roster(), history, coverage, *claims, *files);
     if (!result) coordinator.remove_group(files->group);
     on_done(result);
   };

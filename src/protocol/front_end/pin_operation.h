@@ -1,4 +1,4 @@
-// Pins the files of a named group's members on their nodes, in one trip through the tree.
+// Pins the files of a named group's members on their nodes, in one round trip through the tree.
 #pragma once
 
 #include "protocol/front_end/group_service.h"
@@ -12,8 +12,7 @@ struct PinParameters {
   std::shared_ptr<const Membership> membership;
   PinOperation operation;
   GroupOptions options;
-  bool is_group = true;               // Otherwise the open has no report, and fails with its only member.
-  JobHistory* job_history = nullptr;  // Null for members below `nodes/`, where no rank is ambiguous.
+  bool is_group = true;  // Otherwise the open has no report, and fails with its only member.
 };
 
 struct PinnedFiles {
@@ -25,6 +24,7 @@ struct PinnedFiles {
 
 // A member whose file is not pinned fails in each later operation. One whose file belongs to an ambiguous
 // rank is missing.
-void start_pin(Coordinator& coordinator, const PinParameters& parameters, Callback<PinnedFiles> on_done);
+void start_pin(Coordinator& coordinator, JobHistory& history, const PinParameters& parameters,
+               Callback<PinnedFiles> on_done);
 
 }  // namespace tgfs

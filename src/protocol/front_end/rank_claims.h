@@ -1,36 +1,45 @@
-// Finds the ambiguous ranks among members whose names do not show their rank.
+// Finds the members whose rank several nodes claim. Every open, listing and pin of a merged path uses it.
 #pragma once
 
 #include "protocol/front_end/job_history.h"
 #include "protocol/front_end/membership.h"
+#include "protocol/overlay/open_state.h"
 
 namespace tgfs {
 
 struct RankConflict {
   RangeSet indexes;  // Of the members.
   RangeSet nodes;
-  Error cause{ENOTUNIQ, "ambiguous: more than one node has claimed the rank"};
-  std::map<QualifiedRank, RangeSet> nodes_by_rank;  // Also of the ambiguous ranks that have no index.
+  Error cause;
 };
 
 class RankClaims {
  public:
-  // `indexes` are those of the members of `node` that belong to `rank`. They are empty if `where` has
-  // rejected the match.
-  void add_claim(const QualifiedRank& rank, NodeId node, const RangeSet& indexes);
-  // Also counts the earlier claims of `missing_nodes` in `history`, and updates it.
-  RankConflict find_conflict(JobHistory& history, const RangeSet& answering_nodes,
-                             const RangeSet& missing_nodes) const;
-  // Returns those of all claims.
-  RangeSet collect_indexes() const;
+  // `base` is that of the first node of `span`; see ClaimRun.
+  void add_claims(const OpenSpan& span, uint64_t base, std::span<const JobClaims> claims);
+  bool has_claim(const QualifiedRank& rank) const;
+  uint64_t count_storage_bytes() const { return run_count_ * sizeof(SpanRun); }
+
+  // A rank is ambiguous from the time that two nodes claim it until each of them has answered without the
+  // other. Updates `history`, and returns one element for each cause that affects a member.
+  std::vector<RankConflict> find_conflicts(const Membership& membership, const Roster& roster,
+                                           const RangeSet& answering_nodes, JobHistory& history) const;
 
  private:
-  struct Claims {
-    RangeSet indexes;
-    RangeSet nodes;
+  struct SpanRun {
+    OpenSpan span;
+    uint64_t base = 0;
+    ClaimRun run;
   };
+  using Runs = std::vector<SpanRun>;
 
-  std::map<QualifiedRank, Claims> claims_;
+  // Calls `visit` with the rank, the node and the indexes among the node's members of each claim.
+  template <typename Visitor>
+  static void for_each_claim(const Runs& runs, const Visitor& visit);
+  static RangeSet find_duplicate_ranks(const Runs& runs);
+
+  std::map<std::string, Runs> runs_by_job_;
+  uint64_t run_count_ = 0;
 };
 
 }  // namespace tgfs

@@ -48,18 +48,18 @@ Status SelectorSplitter::add_candidates(std::string_view state) {
 
 void SelectorSplitter::add_record(NodeId node, const OpenRecord& record) {
   std::vector<std::string> selected_names;
+  const auto select_name = [&](std::string name) {
+    name.erase(0, name.rfind('/') + 1);  // What the earlier selectors matched.
+    if (names_.contains(name)) selected_names.push_back(std::move(name));
+  };
   const auto select_names = [&](std::span<const NameRun> runs) {
     for (const NameRun& run : runs) {
-      for (uint32_t index = 0; index < run.count; ++index) {
-        std::string name = get_name(run, index);
-        name.erase(0, name.rfind('/') + 1);  // What the earlier selectors matched.
-        if (names_.contains(name)) selected_names.push_back(std::move(name));
-      }
+      for (uint32_t index = 0; index < run.count; ++index) select_name(get_name(run, index));
     }
   };
   select_names(record.members);
   // A node reports the cause of an absence only for a name that it receives.
-  for (const Absence& absence : record.absent_ranks) select_names(absence.names);
+  for (const RankAbsence& absence : record.ranks.absences) select_name(absence.name);
   for (const Absence& absence : record.undecided) select_names(absence.names);
   if (!selected_names.empty()) paths_by_node_[node] = format_path(selected_names);
 }

@@ -29,6 +29,12 @@ Status ignore_absence(const Error& error) {
   return tl::unexpected(error);
 }
 
+bool has_one_name(const PathComponent& component) {
+  if (!component.names) return !component.is_selector;
+  const std::vector<NameRun> runs = component.names->get_runs();
+  return runs.size() == 1 && runs.front().count == 1;
+}
+
 // A view can put other entries beside a job's ranks.
 bool is_rank_name(const JobRanks& job, const std::string& name) {
   return parse_numeric_name(name) && !is_pruned(job.pruned_ranks, name);
@@ -64,6 +70,7 @@ class PathWalker {
     }
     if (expansion_.record.members.empty() && !expansion_.record.undecided.empty())
       return fail_node(expansion_.record.undecided.front().cause);
+    expansion_.record.ranks.claims = claims_.build_claims(get_claim_base(expansion_.record.members));
     if (!std::ranges::all_of(expansion_.matches, &Entry::is_shareable) ||
         !std::ranges::all_of(expansion_.predicate_files, &Entry::is_shareable)) {
       expansion_.job_version = 0;
@@ -72,39 +79,48 @@ class PathWalker {
   }
 
  private:
-  bool is_visited_rank_ambiguous(const Error& error) const {
-    return error.code == ENOTUNIQ && !expansion_.record.visited_ranks.empty();
+  bool is_claimed_rank_ambiguous(const Error& error) const {
+    return error.code == ENOTUNIQ && !claims_.empty();
   }
 
   // The node's claim makes the rank ambiguous on the other nodes too.
   Result<Expansion> fail_node(const Error& error) const {
-    if (!is_visited_rank_ambiguous(error)) return tl::unexpected(error);
-    return Expansion{
-        .record = {.undecided = {Absence{.cause = error}}, .visited_ranks = expansion_.record.visited_ranks},
-        .memory = expansion_.memory};
+    if (!is_claimed_rank_ambiguous(error)) return tl::unexpected(error);
+    return Expansion{.record = {.undecided = {Absence{.cause = error}}, .ranks = {claims_.build_claims(0)}},
+                     .memory = expansion_.memory};
   }
 
-  Status add_visited_ranks(Entry& directory) {
-    if (!is_merged_ || is_exclusive_ || !options_.mode) return {};
-    return directory.append_source_ranks(expansion_.record.visited_ranks, blocking_);
+  // A view can start inside a rank's directory.
+  Status claim_source_ranks(Entry& directory) {
+    if (!is_merged_ || is_exclusive_) return {};
+    std::vector<QualifiedRank> ranks;
+    Status status = directory.append_source_ranks(ranks, blocking_);
+    for (const QualifiedRank& rank : ranks) claims_.add_claim(rank);
+    return status;
+  }
+
+  void enter_rank(const JobRanks& job, std::string_view name) {
+    is_exclusive_ = true;
+    is_rank_unique_ = job.has_unique_ranks;
+    if (is_merged_)
+      claims_.add_claim(rank_.emplace(QualifiedRank{job.name, parse_numeric_name(name).value_or(0)}));
   }
 
   // Only a selector recurses, so the stack does not grow with the number of literal components.
   Status visit_entry(EntryPointer entry, EntryPointer parent, size_t depth) {
     for (; depth < path_.components.size() && !is_file(*entry); ++depth) {
       const PathComponent& component = path_.components[depth];
-      if (Status status = add_visited_ranks(*entry); !status) return status;
+      if (Status status = claim_source_ranks(*entry); !status) return status;
       const auto job = find_job(*entry, depth);
       if (!job) return ignore_absence(job.error());
       if (component.is_selector) return visit_selected(entry, *job, depth);
       if (*job) add_absent_ranks(**job, component, /*includes_unidentified=*/is_merged_);
-      is_exclusive_ |= job->has_value();
       auto child = find_child(*entry, component.text, depth);
       if (!child && selector_index_ == 0) return ignore_absence(child.error());
       if (!child)
         return *job ? add_missing_rank(*entry, **job, depth, child.error())
                     : add_failed_lookup(child.error());
-      if (*job) add_claim(depth, prefix_);
+      if (*job) enter_rank(**job, component.text);
       parent = std::exchange(entry, std::move(*child));
     }
     return depth == path_.components.size() ? add_match(entry, *parent) : visit_file(entry, *parent, depth);
@@ -117,11 +133,12 @@ class PathWalker {
     const auto ranks = job.size > 0 ? std::vector<DirectoryEntry>() : directory.list_children(blocking_);
     if (!ranks) return ignore_absence(ranks.error());
     const auto rank = parse_numeric_name(path_.components[depth].text);
-    if (rank < estimate_job_size(job, *ranks) &&
+    if (rank && rank < estimate_job_size(job, *ranks) &&
         std::ranges::count(job.absent_ranks, rank, &AbsentRank::rank) == 0) {
-      const Error cause{ESRCH, fmt::format("rank {} of the job was not found", path_.components[depth].text)};
-      append_name(expansion_.record.absent_ranks.emplace_back(Absence{.cause = cause}).names,
-                  get_match_name());
+      expansion_.record.ranks.absences.push_back(
+          {QualifiedRank{job.name, *rank},
+           get_match_name(),
+           {ESRCH, fmt::format("rank {} of the job was not found", *rank)}});
     }
     return {};
   }
@@ -129,9 +146,6 @@ class PathWalker {
   Status visit_file(const EntryPointer& entry, Entry& parent, size_t depth) {
     const PathComponent& component = path_.components[depth];
     if (!is_merged_ || depth + 1 != path_.components.size()) return {};
-    // A read that names a node may show that node's claimant of an ambiguous rank.
-    if (options_.mode == OpenMode::kRead && !component.matches_name(tree_.node_name))
-      expansion_.record.visited_ranks.clear();
     if (!component.is_selector)
       return component.text == tree_.node_name ? add_node_match(entry, parent) : Status{};
     expansion_.record.scopes.push_back({selector_index_, prefix_});
@@ -150,43 +164,33 @@ class PathWalker {
     if (!job || !*job) return job;
     const PathComponent& component = path_.components[depth];
     if (!component.is_selector && !is_rank_name(**job, component.text)) return std::nullopt;
-    if (!is_merged_) {
-      if (depth == 4 && has_literal_component(path_, 2, kJobsDirectory) && !path_.components[3].is_selector)
-        expansion_.record.resolved_job_name = (*job)->name;
-      return job;
-    }
-    expansion_.record.rank_depth = static_cast<uint32_t>(depth);
-    if (selector_index_ > 0) return job;
-    expansion_.record.resolved_job_name = (*job)->name;
-    if (path_.components.size() == 4 && path_.components[0].text == kJobsDirectory)
+    record_job(**job, depth);
+    if (is_merged_ && selector_index_ == 0 && path_.components.size() == 4 &&
+        path_.components[0].text == kJobsDirectory)
       expansion_.job_version = (*job)->version;
     return job;
   }
 
-  // Two claimants of the rank at `depth` can have different children, so the matches need not show the
-  // conflict. A claim also cancels the reports of `add_missing_rank`.
-  void add_claim(size_t depth, const std::string& prefix) {
-    const bool is_literal_rank = selector_index_ > 0 && !path_.components[depth].is_selector;
-    const bool is_write = options_.mode == OpenMode::kWrite || options_.mode == OpenMode::kCreate;
-    if (is_merged_ && (is_literal_rank || (depth + 2 < path_.components.size() &&
-                                           (path_.components[depth + 1].matches_name("children") ||
-                                            path_.components.back().is_selector || is_write))))
-      append_name(expansion_.record.claimed_ranks, '/' + prefix);
+  // Nodes can resolve a literal name of a job differently. The ranks of `job` are at `depth`.
+  void record_job(const JobRanks& job, size_t depth) {
+    const bool is_literal = is_merged_ ? selector_index_ == 0
+                                       : depth == 4 && has_literal_component(path_, 2, kJobsDirectory) &&
+                                             !path_.components[3].is_selector;
+    if (is_literal) expansion_.record.ranks.resolved_job_name = job.name;
   }
 
   void add_absent_ranks(const JobRanks& job, const PathComponent& component, bool includes_unidentified) {
     for (const auto& [rank, cause] : job.absent_ranks) {
       if (!rank && !includes_unidentified) continue;
-      Absence absence{.cause = cause};
+      RankAbsence absence{.cause = cause};
       if (rank) {
         const std::string name = std::to_string(*rank);
         if (!component.matches_name(name)) continue;
-        if (cause.code == ENOTUNIQ)
-          add_claim(&component - path_.components.data(),
-                    component.is_selector ? prefix_ + name + '/' : prefix_);
-        append_name(absence.names, component.is_selector ? prefix_ + name : get_match_name());
+        absence.rank = {job.name, *rank};
+        absence.name = component.is_selector ? prefix_ + name : get_match_name();
+        if (is_merged_ && cause.code == ENOTUNIQ) claims_.add_claim(*absence.rank);
       }
-      expansion_.record.absent_ranks.push_back(std::move(absence));
+      expansion_.record.ranks.absences.push_back(std::move(absence));
     }
   }
 
@@ -219,9 +223,10 @@ class PathWalker {
     const bool was_exclusive = is_exclusive_;
     for (const DirectoryEntry& child : *children) {
       if (names && !names->contains(child.name)) continue;
-      is_exclusive_ = was_exclusive || (job && is_rank_name(*job, child.name));
+      is_exclusive_ = was_exclusive;
+      if (!was_exclusive) rank_.reset();
+      if (job && is_rank_name(*job, child.name)) enter_rank(*job, child.name);
       Status status = capture_name(child.name, [&] {
-        if (job && is_rank_name(*job, child.name)) add_claim(depth, prefix_);
         if (options_.lists_names_only && depth + 1 == path_.components.size()) return add_name();
         auto entry = find_child(*directory, child.name, depth);
         return entry ? visit_entry(std::move(*entry), directory, depth + 1)
@@ -257,7 +262,7 @@ class PathWalker {
     prefix_.append(name).push_back('/');
     ++selector_index_;
     Status status = visit();
-    if (!status && selector_index_ == path_.get_selector_count() && is_visited_rank_ambiguous(status.error()))
+    if (!status && selector_index_ == path_.get_selector_count() && is_claimed_rank_ambiguous(status.error()))
       status = add_failed_lookup(status.error());
     --selector_index_;
     prefix_.resize(previous_size);
@@ -281,7 +286,12 @@ class PathWalker {
       return is_file(*entry) ? make_error(ENOTDIR, "'{}' is not a directory", format_components(path_))
                              : make_error(EISDIR, "'{}' is a directory", format_components(path_));
     }
-    if (Status status = add_visited_ranks(*entry); !status) return status;
+    if (Status status = claim_source_ranks(*entry); !status) return status;
+    if (!is_exclusive_ && !is_file(*entry)) {
+      const auto job = entry->describe_job(blocking_);
+      if (!job) return ignore_absence(job.error());
+      if (*job) record_job(**job, path_.components.size());
+    }
     constexpr size_t kMatchesPerReservation = 32;
     if (expansion_.matches.size() % kMatchesPerReservation == 0) {
       const uint64_t match_bytes = entry->get_size() ? kBytesPerRealFile : kBytesPerMatch;
@@ -289,16 +299,23 @@ class PathWalker {
         return status;
     }
     if (!options_.predicate_file_name.empty()) {
-      const EntryPointer process = entry->get_process_directory();
+      EntryPointer process = entry->get_process_directory();
+      if (!process) process = parent.get_process_directory();
       Entry& directory = is_file(*entry) ? parent : *entry;
       auto file = (process ? *process : directory).find_child(options_.predicate_file_name, blocking_);
       if (!file) return ignore_absence(file.error());
       expansion_.predicate_files.push_back(std::move(*file));
     }
+    const QualifiedRank* rank = rank_ ? &*rank_ : is_merged_ ? entry->get_qualified_rank() : nullptr;
+    // A read of `FILE/NODE` may show that node's claimant of an ambiguous rank.
+    const bool names_claimant =
+        has_node_name && options_.mode == OpenMode::kRead && has_one_name(path_.components.back());
+    if (rank != nullptr && !names_claimant) {
+      claims_.add_member(*rank, expansion_.matches.size());
+      expansion_.record.ranks.is_contestable |= !rank_ || !is_rank_unique_;
+    }
     expansion_.matches.push_back(entry);
     expansion_.record.is_exclusive &= is_exclusive_ || has_node_name || !is_merged_;
-    if (const QualifiedRank* rank = is_merged_ && !is_exclusive_ ? entry->get_qualified_rank() : nullptr)
-      expansion_.record.implied_ranks.emplace_back(get_match_name(), *rank);
     append_name(expansion_.record.members, get_match_name());
     return {};
   }
@@ -308,7 +325,10 @@ class PathWalker {
   const ExpansionOptions& options_;
   Blocking blocking_;
   bool is_merged_;
-  bool is_exclusive_ = false;  // The current entry is below a rank.
+  bool is_exclusive_ = false;          // The current entry is below a rank.
+  std::optional<QualifiedRank> rank_;  // That rank, in a merged path.
+  bool is_rank_unique_ = false;        // See JobRanks::has_unique_ranks.
+  ClaimBuilder claims_;
   uint32_t selector_index_ = 0;
   std::string prefix_;
   Expansion expansion_;
@@ -333,7 +353,12 @@ std::vector<ListingEntry> describe_matches(const Expansion& expansion, NodeId no
 
 Result<Expansion> expand_path(const NodeTree& tree, const Path& path, const ExpansionOptions& options,
                               Blocking blocking) {
-  return PathWalker(tree, path, options, blocking).expand_roots({&tree.root, 1});
+  auto expansion = PathWalker(tree, path, options, blocking).expand_roots({&tree.root, 1});
+  if (!expansion || !expansion->matches.empty() || options.mode || options.predicate_file_name.empty())
+    return expansion;
+  // The listed directory may be above the process that `where` examines, as `nodes/@all:where=.../jobs` is.
+  const ExpansionOptions unfiltered{.memory_use = options.memory_use};
+  return PathWalker(tree, path, unfiltered, blocking).expand_roots({&tree.root, 1});
 }
 
 Result<std::optional<std::vector<ListingEntry>>> look_up_path(const NodeTree& tree, NodeId node,
@@ -345,14 +370,16 @@ Result<std::optional<std::vector<ListingEntry>>> look_up_path(const NodeTree& tr
   const auto expansion = members != nullptr ? PathWalker(tree, *path, {}, blocking).expand_members(*members)
                                             : expand_path(tree, *path, {}, blocking);
   if (!expansion) return forward_error(expansion);
+  if (const auto& undecided = expansion->record.undecided;
+      !undecided.empty() && (operation.is_listing || expansion->matches.empty()))
+    return tl::unexpected(undecided.front().cause);
   if (expansion->matches.empty()) return std::nullopt;
   if (!operation.is_listing) return describe_matches(*expansion, node);
-  if (!expansion->record.undecided.empty()) return tl::unexpected(expansion->record.undecided.front().cause);
 
   std::map<Attributes, std::vector<NameRun>> names_by_attributes;
   std::unordered_set<std::string> listed_names;
   for (const EntryPointer& match : expansion->matches) {
-    const auto children = is_file(*match) && members == nullptr && is_merged_path(*path)
+    const auto children = is_file(*match) && operation.is_merged
                               ? std::vector<DirectoryEntry>{{tree.node_name, match->get_attributes()}}
                               : match->list_children(blocking);
     if (!children) {
@@ -372,23 +399,13 @@ Result<std::optional<std::vector<ListingEntry>>> look_up_path(const NodeTree& tr
         return forward_error(status);
     }
   }
-  const bool is_exclusive =
-      expansion->record.is_exclusive ||
+  const bool has_node_names =
       std::ranges::all_of(expansion->matches, [](const EntryPointer& match) { return is_file(*match); });
-  // The walk has described only the directories above the listed one.
-  const auto job = is_exclusive || path->get_selector_count() > 0
-                       ? std::nullopt
-                       : expansion->matches.front()->describe_job(blocking);
-  if (!job) return forward_error(job);
-  const std::string& job_name = *job ? (*job)->name : expansion->record.resolved_job_name;
   std::vector<ListingEntry> entries;
   for (auto& [attributes, runs] : names_by_attributes) {
     for (NameRun& run : runs)
-      entries.push_back({.names = std::move(run),
-                         .attributes = attributes,
-                         .node = node,
-                         .is_exclusive = is_exclusive,
-                         .resolved_job_name = job_name});
+      entries.push_back(
+          {.names = std::move(run), .attributes = attributes, .node = node, .is_exclusive = has_node_names});
   }
   return entries;
 }

@@ -29,9 +29,10 @@ struct ExpansionOptions {
 
 struct Expansion {
   std::vector<EntryPointer> matches;
-  OpenRecord record;                          // Its `members` name the matches.
-  std::vector<EntryPointer> predicate_files;  // One for each match, if `predicate_file_name` is set.
-  SharedReservation memory;                   // Counts the other fields.
+  OpenRecord record;  // Its `members` name the matches.
+  // One for each match, if `predicate_file_name` is set. None for a listing above the processes.
+  std::vector<EntryPointer> predicate_files;
+  SharedReservation memory;  // Counts the other fields.
   // If not 0, the path is `jobs/JOB/RANKS/FILE`, and has this expansion while JobRanks::version has this
   // value.
   uint64_t job_version = 0;

@@ -82,10 +82,13 @@ Result<Bytes> read_predicate_file(const std::string& field_name, SuspendedReads&
 void apply_predicate(const Predicate& predicate, const CallScheduler::Results& contents, Entries& matches,
                      OpenRecord& record) {
   const Entries candidates = std::exchange(matches, {});
+  const uint64_t base = get_claim_base(record.members);
+  std::vector<std::optional<uint32_t>> member_indexes(candidates.size());
   size_t index = 0;
   for (const NameRun& run : std::exchange(record.members, {})) {
     for (uint32_t offset = 0; offset < run.count; ++offset, ++index) {
       const bool is_member = contents[index] && predicate.matches(contents[index]->view);
+      if (is_member) member_indexes[index] = matches.size();
       if (is_member) matches.push_back(candidates[index]);
       // Invariant: a match whose file could not be read is neither a member nor excluded, so the result is
       // partial.
@@ -96,6 +99,8 @@ void apply_predicate(const Predicate& predicate, const CallScheduler::Results& c
       append_name(is_member ? record.members : record.excluded, get_name(run, offset));
     }
   }
+  record.ranks.claims = renumber_members(record.ranks.claims, base, member_indexes)
+                            .build_claims(get_claim_base(record.members));
 }
 
 std::string encode_members(NodeId node, const Entries& members, OpenRecord record) {
@@ -188,7 +193,8 @@ void OperationRunner::finish_open(const OperationContext& context, const Expansi
     resources_.handler.finish_operation(
         context, NodeResult{.state = encode_members(context.node, members, std::move(final_record))});
   };
-  if (predicate.file_name.empty()) return send_record(*group, record);
+  if (predicate.file_name.empty() || (predicate.matches && expansion.predicate_files.empty()))
+    return send_record(*group, record);
   if (!predicate.matches) {
     return find_stopped_members(
         scheduler_, expansion.predicate_files, resources_.environment.get_time(), context.deadline,

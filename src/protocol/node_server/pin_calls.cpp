@@ -36,7 +36,7 @@ PinCalls::PinCalls(std::shared_ptr<const Entries> members, PinOperation operatio
       operation_(std::move(operation)),
       path_text_(absl::StrJoin(operation_.files.relative_path, "/")),
       files_(members_->size()),
-      visited_ranks_(members_->size()) {}
+      claimed_ranks_(members_->size()) {}
 
 // Lookups of one path run in order, so a hung mount holds one thread for each member, and delays no other
 // path.
@@ -52,12 +52,19 @@ Result<Bytes> PinCalls::run_call(size_t index, Blocking blocking) {
   if (operation_.checks_exits && (*file)->has_exited()) return make_exited_error();
   const bool is_member_in_rank = (*file)->get_qualified_rank() != nullptr;
   for (const std::string& name : names) {
-    if (const QualifiedRank* rank = (*file)->get_qualified_rank(); rank != nullptr && !is_member_in_rank)
-      visited_ranks_[index].push_back(*rank);
-    if (const Status status = (*file)->append_source_ranks(visited_ranks_[index], blocking); !status)
+    if (const Status status = (*file)->append_source_ranks(claimed_ranks_[index], blocking); !status)
       return forward_error(status);
     const bool may_create = operation_.mode == OpenMode::kCreate && &name == &names.back();
-    file = may_create ? (*file)->prepare_child(name, blocking) : (*file)->find_child(name, blocking);
+    const EntryPointer directory = *file;
+    file = may_create ? directory->prepare_child(name, blocking) : directory->find_child(name, blocking);
+    if (const QualifiedRank* rank = file ? (*file)->get_qualified_rank() : nullptr;
+        rank && !is_member_in_rank)
+      claimed_ranks_[index].push_back(*rank);
+    if (const auto rank = parse_numeric_name(name); rank && !file && file.error().code == ENOTUNIQ) {
+      const auto job = directory->describe_job(blocking);
+      if (!job && job.error().code == EWOULDBLOCK) return forward_error(job);
+      if (job && *job) claimed_ranks_[index].push_back({(*job)->name, *rank});
+    }
     if (!file) return forward_error(file);
   }
   if ((*file)->get_attributes().type != FileType::kFile)
@@ -75,16 +82,18 @@ PinCalls::Entries PinCalls::get_files(const CallScheduler::Results& results) con
 
 PinRecord PinCalls::describe_files(NodeId node, const Entries& files,
                                    const CallScheduler::Results& results) const {
-  PinRecord record{node, get_write_access(files)};
+  ClaimBuilder claims;
   for (uint32_t index = 0; index < files.size(); ++index) {
     const QualifiedRank* rank = files[index]->get_qualified_rank();
     if (rank != nullptr && (*members_)[index]->get_qualified_rank() == nullptr)
-      record.implied_ranks.emplace_back(index, *rank);
+      claims.add_member(*rank, index);
     // After another error, such as a timeout, the call may still be running.
-    if (!results[index] && results[index].error().code == ENOENT)
-      std::ranges::copy(visited_ranks_[index], std::back_inserter(record.visited_ranks));
+    if (const int code = results[index] ? 0 : results[index].error().code;
+        code == 0 || code == ENOENT || code == ENOTUNIQ) {
+      for (const QualifiedRank& claimed_rank : claimed_ranks_[index]) claims.add_claim(claimed_rank);
+    }
   }
-  return record;
+  return {node, get_write_access(files), claims.build_claims(0)};
 }
 
 }  // namespace tgfs

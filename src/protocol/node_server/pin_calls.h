@@ -28,8 +28,8 @@ class PinCalls final : public CallBatch {
   PinOperation operation_;
   std::string path_text_;
   Entries files_;  // An element is written by its call, and read only after that call has succeeded.
-  std::vector<std::vector<QualifiedRank>>
-      visited_ranks_;  // An element is read only after its call has ended.
+  // An element is read only after its call has ended.
+  std::vector<std::vector<QualifiedRank>> claimed_ranks_;
 };
 
 }  // namespace tgfs

@@ -20,6 +20,10 @@ inline bool has_literal_component(const Path& path, size_t index, std::string_vi
 // has it.
 inline bool is_merged_path(const Path& path) { return !has_literal_component(path, 0, kNodesDirectory); }
 
+inline bool has_node_selector(const Path& path) {
+  return !is_merged_path(path) && path.components.size() > 1 && path.components[1].is_selector;
+}
+
 enum class PathKind : uint8_t {
   kUnknown,
   kDirectory,

@@ -12,8 +12,8 @@ bool is_joinable(const ListingEntry& entry) { return entry.node_count == 1 && en
 
 // Equal for entries that differ only in their numbers.
 auto get_pattern(const ListingEntry& entry) {
-  return std::tie(entry.attributes, entry.is_exclusive, entry.resolved_job_name, entry.names.prefix,
-                  entry.names.suffix, entry.names.width);
+  return std::tie(entry.attributes, entry.is_exclusive, entry.names.prefix, entry.names.suffix,
+                  entry.names.width);
 }
 
 void sort_entries(std::vector<ListingEntry>& entries) {
@@ -77,7 +77,7 @@ Result<std::vector<ListingEntry>> merge_listings(std::span<const std::string_vie
     if (!entries) return entries;
     for (ListingEntry& entry : *entries) {
       std::string key;
-      ByteWriter(key).write(entry.names, entry.attributes, entry.resolved_job_name);
+      ByteWriter(key).write(entry.names, entry.attributes);
       const auto [position, is_new] = indexes.try_emplace(std::move(key), merged.size());
       if (is_new) {
         merged.push_back(std::move(entry));

@@ -9,7 +9,6 @@
 
 #include "base/common/file_types.h"
 #include "base/common/memory_budget.h"
-#include "base/common/qualified_rank.h"
 #include "base/common/stop_policy.h"
 #include "base/selectors/options.h"
 #include "base/selectors/pruned_names.h"
@@ -17,6 +16,7 @@
 #include "base/sets/name_run.h"
 #include "base/sets/range_set.h"
 #include "protocol/overlay/query_messages.h"
+#include "protocol/overlay/rank_record.h"
 
 namespace tgfs {
 
@@ -61,10 +61,11 @@ struct SessionState {
 struct LookupOperation {
   std::string path;
   bool is_listing = false;
-  uint64_t group =
-      0;  // Unless it is 0, `path` starts at each member. A node's argument is as for MemberFiles.
+  // Unless it is 0, `path` starts at each member. A node's argument is as for MemberFiles.
+  uint64_t group = 0;
+  bool is_merged = false;  // The members are in a merged tree, where a file lists the name of its node.
 
-  TGFS_FIELDS(path, is_listing, group)
+  TGFS_FIELDS(path, is_listing, group, is_merged)
 };
 
 struct ListingEntry {
@@ -73,11 +74,10 @@ struct ListingEntry {
   uint32_t node_count = 1;
   NodeId node = kNoNode;  // One of the nodes that have the entry.
   std::optional<uint64_t> size;
-  bool is_exclusive = false;  // These two are as in OpenRecord.
-  std::string resolved_job_name;
+  bool is_exclusive = false;  // As in OpenRecord.
   std::optional<FileVersion> version;
 
-  TGFS_FIELDS(names, attributes, node_count, node, size, is_exclusive, resolved_job_name, version)
+  TGFS_FIELDS(names, attributes, node_count, node, size, is_exclusive, version)
 };
 
 // A read of the members that an open finds. It is an operation of its own, which a node starts without a
@@ -137,27 +137,16 @@ struct OpenRecord {
   // The path reaches each match through the node's name or a job's rank, so no other node should have it.
   bool is_exclusive = true;
   std::vector<NameRun> members;
-  std::vector<NameRun> excluded;      // Matches that the `where` option rejected.
-  std::vector<Absence> undecided;     // Names whose lookup, or whose read for the `where` option, failed.
-  std::vector<Absence> absent_ranks;  // See AbsentRank. One whose rank is unknown has no name.
+  std::vector<NameRun> excluded;   // Matches that the `where` option rejected.
+  std::vector<Absence> undecided;  // Names whose lookup, or whose read for the `where` option, failed.
   std::vector<SelectorScope> scopes;
-  std::string resolved_job_name;  // JobRanks::name of the one job that the path leads to, or empty.
-  uint32_t rank_depth = 0;        // The index of the component that names ranks in a merged path, or 0.
-  // For a path into `children/`: each selected rank of the node, as `/` and the matches of the selectors up
-  // to it.
-  std::vector<NameRun> claimed_ranks;
-  // By name, the matches of a merged path that belong to a rank which no component names, as in a view of one
-  // rank.
-  std::vector<std::pair<std::string, QualifiedRank>> implied_ranks;
-  // The ranks of that kind through which the path leads, with or without a match.
-  std::vector<QualifiedRank> visited_ranks;
+  RankRecord ranks;
 
   // These two are the node's part of a JobSurvey. Indexes, unlike names, let the records of many nodes be
   // equal.
   std::vector<std::string> job_names;
   std::optional<RangeSet> stopped_indexes;
-  TGFS_FIELDS(write_access, is_exclusive, members, excluded, undecided, absent_ranks, scopes,
-              resolved_job_name, rank_depth, claimed_ranks, implied_ranks, visited_ranks, job_names,
+  TGFS_FIELDS(write_access, is_exclusive, members, excluded, undecided, scopes, ranks, job_names,
               stopped_indexes)
 };
 
@@ -176,11 +165,9 @@ struct MemberFiles {
 struct PinRecord {
   NodeId node = kNoNode;
   WriteAccess write_access = WriteAccess::kNone;
-  // By index, the files that belong to a rank although their member does not.
-  std::vector<std::pair<uint32_t, QualifiedRank>> implied_ranks;
-  std::vector<QualifiedRank> visited_ranks;  // The ranks of that kind that lack the file.
+  std::vector<JobClaims> claims;  // Of the ranks between the members and their files. The base is 0.
 
-  TGFS_FIELDS(node, write_access, implied_ranks, visited_ranks)
+  TGFS_FIELDS(node, write_access, claims)
 };
 
 // State: concatenated PinRecord values. A node keeps the files that it finds as the

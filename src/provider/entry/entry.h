@@ -42,6 +42,8 @@ struct JobRanks {
   std::string name;     // As `jobs/` lists it, which the path to the directory need not use. May be empty.
   uint64_t run_id = 0;  // Changes if all ranks of this node restart. 0 if unknown.
   PrunedNames pruned_ranks;  // These are not missing.
+  // Its launcher starts each rank once, under a name that no other job has, so no other node claims these.
+  bool has_unique_ranks = false;
 };
 
 // Gets the next part of a content, and the size that all parts together are expected to have. Returns whether

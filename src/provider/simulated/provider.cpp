@@ -191,7 +191,9 @@ class JobDirectory final : public ProcessIndex<&SimulatedProcess::get_rank> {
   using ProcessIndex::ProcessIndex;
   Result<std::optional<JobRanks>> describe_job(Blocking /*blocking*/) override {
     return JobRanks{.size = get_job().job->rank_count,
-                    .version = uint64_t{1} + get_job().exited_process_count};
+                    .version = uint64_t{1} + get_job().exited_process_count,
+                    .name = std::string(get_job().job->name),
+                    .has_unique_ranks = true};
   }
 };
 

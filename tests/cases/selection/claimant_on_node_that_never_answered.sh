@@ -2,7 +2,6 @@
 # Processes on n1 and n2 claim rank 0, and the node server of n2 dies before any open. A read of the rank's single file is not
 # complete. With trigger=0 the path has a selector.
 # user: root
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 start_hosts n1 n2

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Only rank 1 has a child. A listing below a selector whose `where` keeps only rank 0 has no child.
 # With trigger=0 the selector is `@0`.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program << 'END'

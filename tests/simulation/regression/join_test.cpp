@@ -112,6 +112,16 @@ TEST_F(JoinTest, AcknowledgedJoinSurvivesTheFrontEnd) {
   EXPECT_EQ(list_directory("nodes"), "1 entries");
 }
 
+TEST_F(JoinTest, AcknowledgedJoinSurvivesTheSessionDirectory) {
+  cluster_.start_daemon(kNode0);
+  ASSERT_TRUE(scheduler_.run_until([&] { return cluster_.get_front_end().get_topology().size() == 8; }, 1s));
+  for (HostIndex host = 0; host <= kNode0; ++host) cluster_.crash_daemon(host);
+  cluster_.delete_session_directory(/*has_summary=*/true);
+  cluster_.start_daemon(kFrontEndHost);
+  scheduler_.run_for(1min);
+  EXPECT_EQ(list_directory("nodes"), "0 entries without unknown_nodes");
+}
+
 TEST_F(JoinTest, NothingIsCompleteUntilTheNodesOfALostRosterHaveJoined) {
   lose_roster();
   cluster_.get_daemon(kNode0).pause();
@@ -120,7 +130,7 @@ TEST_F(JoinTest, NothingIsCompleteUntilTheNodesOfALostRosterHaveJoined) {
     EXPECT_EQ(list_directory("nodes"), "7 entries without unknown_nodes");
     EXPECT_EQ(list_directory("jobs/sim"), "14 entries without unknown_nodes");
     EXPECT_EQ(list_directory("nodes/sim0/jobs"), "EHOSTUNREACH");
-    EXPECT_EQ(list_directory("nodes/@sim[0-1]/jobs"), "1 entries without unknown_nodes");
+    EXPECT_EQ(list_directory("nodes/@sim[0-1]/jobs"), "1 entries without sim0,unknown_nodes");
     EXPECT_EQ(list_directory("nodes/sim1/jobs"), "1 entries");
     restart_front_end(has_directory);
   }

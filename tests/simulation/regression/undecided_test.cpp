@@ -55,6 +55,36 @@ TEST_F(UndecidedTest, NotFoundNeedsTheAnswerOfEveryNode) {
   EXPECT_EQ(stat_path("jobs/sim/0/stack").value().attributes.type, FileType::kFile);
 }
 
+TEST_F(UndecidedTest, SingleFileOfARankIsPartialIfAMissingNodeMayClaimIt) {
+  pause_daemon(kNode1);
+  for (const bool has_unique_ranks : {false, true}) {
+    model_.job_ranks.has_unique_ranks = has_unique_ranks;
+    for (const std::string job : {"jobs/sim", "views/job", "nodes/sim0/jobs/sim"}) {
+      const bool is_decided = has_unique_ranks || job.starts_with("nodes");
+      const OpenFilePointer file = open_file(job + "/0/stack").value();
+      EXPECT_THAT(read_file(file), StartsWith("main"));
+      EXPECT_EQ(file->get_read_failure().value_or(Error{0}).code, is_decided ? 0 : EHOSTUNREACH) << job;
+      EXPECT_EQ(write_mark(open_file(job + "/0/ctl", O_RDWR).value()).has_value(), is_decided) << job;
+    }
+  }
+}
+
+TEST_F(UndecidedTest, LookupsAndListingsApplyWhere) {
+  const auto list_directory = [this](const std::string& path) {
+    return run_call<Listing>([&](auto on_done) { file_system_->list_directory(path, on_done); });
+  };
+  for (const std::string job : {"jobs/sim", "views/job"}) {
+    EXPECT_TRUE(stat_path(job + "/@all:where=stack~main/ctl"));
+    EXPECT_EQ(stat_path(job + "/@all:where=stack~fsync/ctl").error().code, ENOENT);
+    EXPECT_EQ(list_directory(job + "/@all:where=stack~main").value().size(), 3);
+    EXPECT_EQ(list_directory(job + "/@all:where=stack~fsync").error().code, ENOENT);
+  }
+  EXPECT_EQ(list_directory("nodes/@all:where=stack~fsync/jobs").value().size(), 1) << "above the processes";
+  get_process(5).stuck_until = scheduler_.get_time() + 1min;
+  EXPECT_EQ(list_directory("jobs/sim/@all:where=stack~main").value().undecided.missing_nodes.names, "sim2");
+  EXPECT_EQ(stat_path("jobs/sim/@all:where=stack~fsync/ctl").error().code, EHOSTUNREACH);
+}
+
 TEST_F(UndecidedTest, MemberWithoutAnAnswerForWhereIsNamedAndCountsAgainstTheQuorum) {
   get_process(5).stuck_until = scheduler_.get_time() + 1min;
   const Error error = open_file("jobs/sim/@all:where=stack~fsync/status").error();

@@ -63,11 +63,15 @@ void Checker::check_open(const Operation& operation, const Result<std::string>& 
                      "promise 3: member {} of open {} is not a selected process", member, operation.index);
   }
   const std::set<uint32_t> unresolved_ranks = update_ambiguous_ranks(operation, undecided);
-  if (!has_time_to_complete(operation)) return;
   for (uint32_t rank = 0; rank < model_.get_options().rank_count; ++rank) {
     const ModelProcess& process = model_.get_latest_process(rank);
-    const bool is_expected = group.spec.selects_rank(rank) && process.start_step < operation.issue_step &&
-                             process.exit_step == kNoStep && is_node_healthy(process.node, operation);
+    const bool is_live = group.spec.selects_rank(rank) && process.start_step < operation.issue_step &&
+                         process.exit_step == kNoStep;
+    scheduler_.check(
+        !is_live || folded_members || folded_members.error().code != ENOENT || history_.has_lost_record,
+        "undecided: open {} has not found the live rank {}", operation.index, rank);
+    const bool is_expected =
+        is_live && has_time_to_complete(operation) && is_node_healthy(process.node, operation);
     scheduler_.check(!is_expected || included.contains(&process) || unresolved_ranks.contains(rank),
                      "liveness: open {} lacks healthy rank {}", operation.index, rank);
   }

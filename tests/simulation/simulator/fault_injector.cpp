@@ -140,17 +140,23 @@ void FaultInjector::hang_machine() {
   }
 }
 
+bool FaultInjector::draw_record_survival() {
+  const bool has_record = scheduler_.draw_percent(50);
+  history_.has_lost_record |= !has_record;
+  return has_record;
+}
+
 // The daemons join again level by level, because a relay contacts its children until it has lost its parent.
 void FaultInjector::reboot_front_end_host() {
   crash_daemon(kFrontEndHost);
-  cluster_.delete_session_directory();
+  cluster_.delete_session_directory(draw_record_survival());
   record_impairment(kFrontEndHost, kMaxFaultDuration + kRejoinTime * cluster_.get_options().relay_count);
 }
 
 // The next front end starts with an earlier roster and epoch, as from a backup.
 void FaultInjector::restore_old_state() {
   crash_daemon(kFrontEndHost);
-  cluster_.restore_session_directory(old_directory_.value(), /*has_summary=*/scheduler_.draw_percent(50));
+  cluster_.restore_session_directory(old_directory_.value(), draw_record_survival());
   record_impairment(kFrontEndHost, kMaxFaultDuration + kRejoinTime * cluster_.get_options().relay_count);
 }
 

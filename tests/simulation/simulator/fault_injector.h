@@ -41,6 +41,8 @@ class FaultInjector {
   HostIndex draw_host(Role role);
   Duration draw_fault_duration() { return scheduler_.draw_duration(20ms, kMaxFaultDuration); }
   void block_route(HostIndex source, HostIndex destination, Duration duration);
+  // Returns whether the session record outlasts a loss of the session directory.
+  bool draw_record_survival();
   void record_impairment(HostIndex host, Duration duration);
 
   Scheduler& scheduler_;

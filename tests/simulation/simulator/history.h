@@ -17,6 +17,7 @@ struct GroupSpec {
   std::string filter = "classes";
   Range ranks{0, UINT64_MAX};  // The default is `@all`.
   bool selects_nodes = false;  // Adds `nodes/@all/`, so members are named NODE/RANK.
+  bool is_view = false;        // Without `selects_nodes`, the path starts with `views/job/`.
   Duration timeout = 5s;
   std::optional<uint64_t> max_bytes;
   bool is_read_at_open = false;
@@ -65,7 +66,8 @@ struct History {
   std::deque<Group> groups;
   std::deque<Operation> operations;
   std::vector<NodeFaults> node_faults;
-  TimePoint impaired_until;  // For faults that can affect any node.
+  TimePoint impaired_until;      // For faults that can affect any node.
+  bool has_lost_record = false;  // Nothing then shows a front end the nodes that are silent.
 };
 
 }  // namespace tgfs::simulation

@@ -1,6 +1,7 @@
 #include "simulator/model.h"
 
 #include "provider/entry/basic_entries.h"
+#include "provider/entry/composition.h"
 
 namespace tgfs::simulation {
 namespace {
@@ -121,7 +122,13 @@ Model::Model(Scheduler& scheduler, const ModelOptions& options)
 EntryPointer Model::create_root(uint32_t node) {
   const NamedEntry jobs{"jobs", make_fixed_directory({{"sim", std::make_shared<JobDirectory>(*this, node)}})};
   const NamedEntry own_directory{get_node_name(node), make_fixed_directory({jobs})};
-  return make_fixed_directory({jobs, {"nodes", make_fixed_directory({own_directory})}});
+  std::vector<NamedEntry> files;
+  if (has_data_file(node))
+    files.push_back({"file", make_generated_file([](Blocking) { return std::string("data"); })});
+  const EntryPointer views =
+      make_fixed_directory({{"data", make_fixed_directory(files)},
+                            {"job", select_subtree(make_fixed_directory({jobs}), {"jobs", "sim"})}});
+  return make_fixed_directory({jobs, {"nodes", make_fixed_directory({own_directory})}, {"views", views}});
 }
 
 ModelProcess& Model::spawn_process(uint32_t node, uint32_t rank) {

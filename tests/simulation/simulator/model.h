@@ -48,12 +48,15 @@ struct ModelOptions {
 };
 
 std::string get_node_name(uint32_t node);
+// Whether `node` has `views/data/file`.
+inline bool has_data_file(uint32_t node) { return node % 5 == 0; }
 
 class Model {
  public:
   Model(Scheduler& scheduler, const ModelOptions& options);
 
-  // Returns the tree of a new node server: `jobs/sim/RANK/{stack,status,ctl}`, also below `nodes/NAME/`.
+  // Returns the tree of a new node server: `jobs/sim/RANK/{stack,status,ctl}`, also below `nodes/NAME/` and
+  // as `views/job/`.
   EntryPointer create_root(uint32_t node);
 
   // Ends the process of `rank`, if it has one, and starts a new one on `node`.

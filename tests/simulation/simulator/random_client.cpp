@@ -1,5 +1,7 @@
 #include "simulator/random_client.h"
 
+#include "simulator/lookup_client.h"
+
 namespace tgfs::simulation {
 
 void RandomClient::schedule_actions(TimePoint end_time, const std::function<void()>& on_action) {
@@ -9,6 +11,7 @@ void RandomClient::schedule_actions(TimePoint end_time, const std::function<void
                             (last_operation_->kind == OperationKind::kOpen || scheduler_.draw_percent(70));
     if (!is_waiting && cluster_.get_daemon(kFrontEndHost).is_running()) {
       run_action();
+      while (scheduler_.draw_percent(30)) issue_random_lookup(scheduler_, cluster_, recorder_.get_history());
       on_action();
     }
     schedule_actions(end_time, on_action);
@@ -20,6 +23,7 @@ void RandomClient::run_action() {
   if (groups_.empty() || scheduler_.draw_percent(10)) {
     GroupSpec spec = draw_spec();
     spec.selects_nodes = scheduler_.draw_percent(15);
+    spec.is_view = scheduler_.draw_percent(20);
     if (scheduler_.draw_percent(25)) spec.file.clear();
     spec.is_read_at_open = scheduler_.draw_percent(30);
     Operation& open = recorder_.open_group(spec);

@@ -31,8 +31,10 @@ Recorder::Recorder(Scheduler& scheduler, Cluster& cluster)
 Operation& Recorder::open_group(const GroupSpec& spec) {
   history_.groups.push_back({spec, cluster_.get_epoch(), std::make_shared<Membership>()});
   Operation& operation = record_issue(OperationKind::kOpen, history_.groups.back());
-  const std::string path =
-      (spec.selects_nodes ? "nodes/@all/jobs/sim/" : "jobs/sim/") + format_relative_path(spec);
+  const std::string path = (spec.selects_nodes ? "nodes/@all/jobs/sim/"
+                            : spec.is_view     ? "views/job/"
+                                               : "jobs/sim/") +
+                           format_relative_path(spec);
   Path parsed_path = parse_path(path).value();
   parsed_path.options.is_read_at_open = spec.is_read_at_open;
   get_service().open_group(parsed_path, get_open_mode(spec),
