@@ -130,3 +130,23 @@ The fix has three parts, each with a test that forces the order through the prob
 Any new PID, and any CPU time of another user's ancestor such as `slurmstepd`, sent an open to a worker thread and rebuilt
 the jobs. Both are now checked on the calling thread, with calls that cannot block. A new process of the same user still
 needs the worker: it may claim a rank, and reading its variables can block.
+
+## No momentary state
+
+Until 0.4.0, a parent beside another program was the rank if it was not waiting just then: not in `wait4`, not running, and not in a sleep of at most 60 s. Four cases
+record how a stop or a read changed that result, because Linux rewrites the timeout of an interrupted call. A vote of the node's ranks, by their CPU time, overrode it.
+
+| option | outcome |
+| --- | --- |
+| Keep the first result | Rejected. Just after its `fork`, a wrapper can block in `vfork` or on the pipe that reports the `exec`, which would make it the rank for good. |
+| The parent is the rank unless something proves a wrapper | Rejected. A `stop` would be complete while the solver of a Python driver runs on. |
+| Every such parent is ambiguous | Rejected. Three cases have a compiled rank with a monitor, which was a rank in 0.4.0. |
+| Ambiguous if the parent's code imports a function that awaits a child | Chosen. It changes only with the loaded code. A static program, or one whose memory Yama hides, counts as able to wait. |
+
+The cost: an interpreter without MPI, PyTorch or NCCL is ambiguous for as long as it has an unknown program as its child, also while it sleeps or its peers work.
+CPU time remains in two places. It casts doubt on a parent that merely names its child in its arguments, and keeps a compiled program in an open group.
+
+A stopped rank keeps its role, because a descendant that loaded MPI meanwhile took it, and `where=state=stopped` then missed the stopped process.
+
+MPICH's spawned groups were numbered by counting on each host until the number was readable, which merged groups on different hosts. Splitting by `MPI_LOCALRANKID` would still merge two groups
+after exits, so such a rank is now a job of its own.

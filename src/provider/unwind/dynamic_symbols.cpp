@@ -173,7 +173,12 @@ std::optional<std::vector<SymbolBinding>> read_symbol_bindings(Memory& memory, c
 }
 
 std::optional<DynamicSymbols> read_dynamic_symbols(Memory& memory, const LoadedFile& file) {
-  return SymbolFinder(memory, file.code->get_image(), file.load_bias, "").read_tables();
+  return read_dynamic_symbols(memory, file.code->get_image(), file.load_bias);
+}
+
+std::optional<DynamicSymbols> read_dynamic_symbols(Memory& memory, const ElfImage& image,
+                                                   uint64_t load_bias) {
+  return SymbolFinder(memory, image, load_bias, "").read_tables();
 }
 
 }  // namespace tgfs::unwind

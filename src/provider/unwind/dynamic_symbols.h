@@ -34,5 +34,6 @@ struct DynamicSymbols {
 
 // Copies `.dynsym` and `.dynstr`. Returns nothing if `file` has none, or they cannot be read.
 std::optional<DynamicSymbols> read_dynamic_symbols(Memory& memory, const LoadedFile& file);
+std::optional<DynamicSymbols> read_dynamic_symbols(Memory& memory, const ElfImage& image, uint64_t load_bias);
 
 }  // namespace tgfs::unwind

@@ -2,7 +2,6 @@
 # `stop` stops a Python driver, and its rank then moves to the solver that its shell starts. A `resume` with where=state=stopped
 # resumes the driver. With trigger=0 the solver does not start.
 # packages: libopenmpi-dev
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 CC=mpicc compile_c solver << 'END'

@@ -1,10 +1,9 @@
 #!/bin/bash
 # An MPICH job on two hosts has spawned a monitor on the first host. Its next group has one rank on each host, and has not called
-# MPI_Init. The two ranks form one complete job. With trigger=0 they have called it.
+# MPI_Init. Each of the two is a partial job, which names the cause. With trigger=0 they have called it, and form one job.
 # user: root
 # conda: mpich=5
 # timeout: 150
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -DDELAYS_INITIALIZATION=$trigger -I"$CASE_CONDA_PREFIX/include" -L"$CASE_CONDA_PREFIX/lib" \
@@ -44,4 +43,13 @@ MPIR_CVAR_CH4_NETMOD=ofi FI_PROVIDER=tcp FI_TCP_IFACE=lo "$CASE_CONDA_PREFIX/bin
   -launcher-exec "$PWD/mock_ssh" -hosts 127.0.0.2,127.0.0.3 -n 2 ./program > ready &
 wait_until has_lines 2 ready
 run_tgfs read jobs/@all/@all/cmdline
-expect_output '^complete: 5 of 5'
+if ((trigger)); then expect_output '^partial: 5 of 5'; expect_output 'spawned group is not readable'; else expect_output '^complete: 5 of 5'; fi
+ocean_job_count=0
+for name in $(tgfs ls jobs); do
+  run_tgfs read "jobs/${name%/}/@all/cmdline"
+  has_output 'program ocean' || continue
+  reject_output 'program monitor'
+  expect_status $((trigger ? 3 : 0))
+  ((++ocean_job_count))
+done
+expect_equal 'jobs with a rank of ocean' $((trigger ? 2 : 1)) "$ocean_job_count"

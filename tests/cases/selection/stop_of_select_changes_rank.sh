@@ -1,7 +1,6 @@
 #!/bin/bash
 # A solver starts a helper and waits in `select` with a timeout of 63 s. After `stop` and `resume`, the solver is still the rank.
 # The stop overwrites the timeout with the remaining time. With trigger=0 the solver calls `sleep`.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c helper <<< 'int main(void) { for (;;) pause(); }'

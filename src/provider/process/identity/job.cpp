@@ -86,13 +86,11 @@ class RankIdentifier {
 
   // Returns false if every task that its parent still has is a launcher.
   bool collect_candidates() {
-    const std::set<uint64_t> working_programs = find_working_programs(tree_, tasks_);
     bool has_launching_task = false;
     bool has_working_task = false;
     for (const Task* task : tasks_) {
       const RankMemory* memory = find_memory(task->claim.rank);
-      Processes processes =
-          find_rank_candidates(tree_, *task, memory != nullptr ? memory->process_key : 0, working_programs);
+      Processes processes = find_rank_candidates(tree_, *task, memory != nullptr ? memory->process_key : 0);
       const bool is_launcher = processes.front()->launcher.has_value();
       if (is_launcher && task->is_adopted() && processes.front()->launcher->launcher == Launcher::kTgfs)
         continue;
@@ -342,7 +340,6 @@ class RankIdentifier {
 
   void remember_processes() {
     for (const Task* task : tasks_) {
-      job_.root_keys.insert(task->root->get_key());
       if (is_former_worker(*task->root))
         job_.worker_parents.insert(*previous_.worker_parents.find(task->root->get_key()));
       const auto rank = job_.rank_pids.find(task->claim.rank);

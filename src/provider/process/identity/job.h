@@ -26,7 +26,6 @@ struct Job {
   std::map<uint32_t, RankMemory> memory;
   // By process key, the parent that each descendant of a rank had. With another parent, it is an orphan.
   std::map<uint64_t, pid_t> worker_parents;
-  std::set<uint64_t> root_keys;  // Of all tasks.
 
   // `cause` continues the words "rank N".
   void add_absent_rank(uint32_t rank, int code, std::string_view cause) {

@@ -5,38 +5,21 @@
 namespace tgfs::process {
 namespace {
 
-// MPICH gives a group of MPI_Comm_spawn no variable of its own, and one proxy may start several. It starts a
-// group's ranks in ascending order, so a rank that is not above its predecessor begins the next group.
-// Hosts that run different groups count differently, so the launcher's own number has precedence.
-void name_spawned_groups(const ProcessTree& tree, std::vector<Task>& tasks, const JobTable& previous) {
-  struct LastGroup {
-    uint32_t number = 0;
-    const Task* last_task = nullptr;
-  };
-  std::map<pid_t, LastGroup> groups_by_proxy;
+// MPICH gives a group of MPI_Comm_spawn no variable of its own, and one proxy may start several. Invariant: a
+// rank whose group's number is not readable shares a job with no other. Returns the names of those jobs.
+std::vector<std::string> name_spawned_groups(const ProcessTree& tree, std::vector<Task>& tasks) {
+  std::vector<std::string> unnumbered_names;
   for (Task& task : tasks) {
-    if (task.claim.launcher != Launcher::kHydra) continue;
-    const uint32_t proxy_group = task.launcher->launcher->process_group;
-    if (!task.claim.is_spawned && proxy_group == 0) continue;
-    LastGroup& group = groups_by_proxy[task.launcher->pid];
-    if (group.last_task == nullptr) {
-      group.number = std::max(proxy_group, 1U);
-    } else if (task.claim.rank <= group.last_task->claim.rank ||
-               task.claim.job_size != group.last_task->claim.job_size) {
-      ++group.number;
-    }
-    // A group keeps its number when an earlier one exits.
-    const std::string prefix = task.claim.job_name + '.';
-    for (const auto& [name, job] : previous) {
-      if (name.starts_with(prefix) && job.root_keys.contains(task.root->get_key()))
-        group.number = static_cast<uint32_t>(parse_leading_number(name.substr(prefix.size())));
-    }
-    for (const pid_t pid : task.member_pids) {
-      if (const uint32_t number = tree.find_process(pid)->spawned_group_number) group.number = number;
-    }
-    group.last_task = &task;
-    task.claim.job_name = task.claim.short_name = prefix + std::to_string(group.number);
+    if (task.claim.spawn_node_name.empty()) continue;
+    uint32_t number = 0;
+    for (const pid_t pid : task.member_pids)
+      number = std::max(number, tree.find_process(pid)->spawned_group_number);
+    task.claim.job_name += number != 0 ? fmt::format(".{}", number)
+                                       : fmt::format(".pid{}.{}", task.root->pid, task.claim.spawn_node_name);
+    task.claim.short_name = task.claim.job_name;
+    if (number == 0) unnumbered_names.push_back(task.claim.job_name);
   }
+  return unnumbered_names;
 }
 
 // One address is another job in each network namespace if it is a loopback address, or if a rank has it in
@@ -93,7 +76,7 @@ void add_unreadable_jobs(const ProcessTree& tree, JobTable& jobs) {
 JobTable identify_jobs(const ProcessTree& tree, const JobTable& previous) {
   std::vector<Task> tasks = find_tasks(tree);
   std::erase_if(tasks, [](const Task& task) { return task.is_superseded || task.root->stat.is_zombie(); });
-  name_spawned_groups(tree, tasks, previous);
+  const std::vector<std::string> unnumbered_names = name_spawned_groups(tree, tasks);
   separate_network_namespaces(tasks);
   std::map<std::string_view, std::vector<const Task*>> tasks_by_job;
   for (const Task& task : tasks) tasks_by_job[task.claim.job_name].push_back(&task);
@@ -106,6 +89,16 @@ JobTable identify_jobs(const ProcessTree& tree, const JobTable& previous) {
         identify_ranks(tree, job_tasks, previous_job == previous.end() ? new_job : previous_job->second);
     if (!job) continue;
     add_aliases(tree, job_tasks, *job);
+    // The user chooses the address that names a PyTorch job.
+    job->description.has_unique_ranks = std::ranges::all_of(job_tasks, [](const Task* task) {
+      return task->claim.is_from_launcher && task->claim.launcher > Launcher::kTorch;
+    });
+    if (std::ranges::count(unnumbered_names, name) > 0) {
+      job->description.absent_ranks.push_back({std::nullopt,
+                                               {EAGAIN,
+                                                "the number of this spawned group is not readable, as before "
+                                                "MPI_Init, so each of its ranks is a job"}});
+    }
     jobs.emplace(name, std::move(*job));
   }
   add_unreadable_jobs(tree, jobs);

@@ -172,7 +172,8 @@ std::optional<RankClaim> parse_claim(const LauncherRow& row, const Variables& va
                   .rank = *rank,
                   .job_size = size > *rank ? size : 0,
                   .is_from_launcher = !variables.get_value(row.private_variables).empty()};
-  if (row.launcher == Launcher::kHydra) claim.is_spawned = variables.get_value("PMI_SPAWNED") == "1";
+  if (row.launcher == Launcher::kHydra && variables.get_value("PMI_SPAWNED") == "1")
+    claim.spawn_node_name = sanitize_name(variables.get_node_name());
   if (row.launcher == Launcher::kTorchrun) {
     if (variables.get_value("TORCHELASTIC_RUN_ID TORCHELASTIC_RESTART_COUNT").empty())
       claim.launcher = Launcher::kTorch;
@@ -235,7 +236,6 @@ std::optional<LauncherProgram> find_launcher_program(std::string_view command,
   if (std::string address(find_option(arguments, "--control-port")); !address.empty()) {
     std::ranges::replace(address, ':', '-');
     program.job_name = sanitize_name("mpich-" + address);
-    program.process_group = parse_numeric_name(find_option(arguments, "--pgid")).value_or(0);
   }
   return program;
 }

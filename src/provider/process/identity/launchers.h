@@ -36,8 +36,8 @@ struct RankClaim {
   uint32_t job_size = 0;  // 0 if unknown.
   uint32_t attempt = 0;
   bool is_from_launcher = false;  // A variable is set that only the real launcher sets.
-  bool is_spawned = false;        // By MPI_Comm_spawn.
   bool has_loopback_address = false;
+  std::string spawn_node_name;  // This node, if MPICH's MPI_Comm_spawn has started the rank.
 
   bool operator==(const RankClaim&) const = default;
 };
@@ -54,8 +54,7 @@ EnvironmentClaims parse_rank_claims(std::string_view environment, std::string_vi
 
 struct LauncherProgram {
   Launcher launcher = Launcher::kPmi;
-  std::string job_name;        // Only of MPICH's proxy.
-  uint32_t process_group = 0;  // Of MPICH's proxy: 0 unless MPI_Comm_spawn started it.
+  std::string job_name;  // Only of MPICH's proxy.
 };
 
 // Returns nothing unless the process starts ranks. `command` is the kernel's name for it.

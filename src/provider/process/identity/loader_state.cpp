@@ -38,6 +38,26 @@ LoaderState::LoaderState(unwind::Memory& memory, std::string_view auxiliary_vect
 
 std::optional<uint64_t> LoaderState::find_library(
     absl::FunctionRef<bool(std::string_view)> is_selected) const {
+  return find_object([&](std::string_view path, uint64_t /*load_bias*/) { return is_selected(path); });
+}
+
+bool LoaderState::may_import(std::span<const std::string_view> names) const {
+  bool has_loader = false;
+  const auto has_import = [&](std::string_view path, uint64_t load_bias) {
+    has_loader = true;
+    if (path.starts_with("linux-vdso")) return false;
+    const auto image = path.empty() ? executable_ : unwind::read_elf_image(memory_, load_bias);
+    const auto tables = image ? unwind::read_dynamic_symbols(memory_, *image, load_bias) : std::nullopt;
+    return !tables || std::ranges::any_of(tables->symbols, [&](const Elf64_Sym& symbol) {
+      return symbol.st_shndx == SHN_UNDEF && symbol.st_name < tables->names.size() &&
+             std::ranges::count(names, std::string_view(tables->names.c_str() + symbol.st_name)) > 0;
+    });
+  };
+  return find_object(has_import) || !has_loader;
+}
+
+std::optional<uint64_t> LoaderState::find_object(
+    absl::FunctionRef<bool(std::string_view, uint64_t)> is_selected) const {
   const Elf64_Phdr* segment = executable_ ? executable_->find_segment(PT_DYNAMIC) : nullptr;
   if (segment == nullptr) return std::nullopt;
   std::vector<Elf64_Dyn> tags(std::min(segment->p_filesz / sizeof(Elf64_Dyn), kMaxTagCount));
@@ -47,7 +67,8 @@ std::optional<uint64_t> LoaderState::find_library(
   const link_map* next = memory_.read_value<r_debug>(tag->d_un.d_ptr).value_or(r_debug{}).r_map;
   for (size_t count = 0; next != nullptr && count < kMaxLibraryCount; ++count) {
     const auto library = memory_.read_value<link_map>(reinterpret_cast<uint64_t>(next)).value_or(link_map{});
-    if (is_selected(read_string(memory_, reinterpret_cast<uint64_t>(library.l_name)))) return library.l_addr;
+    if (is_selected(read_string(memory_, reinterpret_cast<uint64_t>(library.l_name)), library.l_addr))
+      return library.l_addr;
     next = library.l_next;
   }
   return std::nullopt;

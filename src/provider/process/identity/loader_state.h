@@ -18,10 +18,16 @@ class LoaderState {
 
   // Returns the load bias of the first library whose path satisfies `is_selected`.
   std::optional<uint64_t> find_library(absl::FunctionRef<bool(std::string_view path)> is_selected) const;
+  // Returns true also if the imports of the executable or of a library are unknown.
+  bool may_import(std::span<const std::string_view> names) const;
   // Returns the address of libc's `environ`, or 0.
   uint64_t find_environ_address() const;
 
  private:
+  // The first object is the executable, whose path is empty.
+  std::optional<uint64_t> find_object(
+      absl::FunctionRef<bool(std::string_view path, uint64_t load_bias)> is_selected) const;
+
   unwind::Memory& memory_;
   std::optional<unwind::ElfImage> executable_;
   uint64_t load_bias_ = 0;

@@ -5,7 +5,6 @@
 
 #include "base/common/digest.h"
 #include "provider/process/capture/remote_memory.h"
-#include "provider/process/identity/child_wait.h"
 #include "provider/process/identity/loader_state.h"
 #include "provider/process/identity/spawned_group.h"
 #include "provider/process/polling.h"
@@ -25,6 +24,10 @@ constexpr auto kUtilityPrograms = std::to_array<std::string_view>(
      "sleep", "vmstat", "nvidia-smi", "cp",       "mv",    "rm",    "ls",   "mkdir", "rsync",  "tar",
      "sync",  "true",   "date",       "hostname", "uname", "touch", "ln",   "chmod", "df",     "du",
      "find",  "ps",     "free",       "git",      "scp",   "curl",  "wget", "xz",    "zstd",   "bzip2"});
+
+// A wrapper exits with its program, which takes one of these.
+constexpr auto kWaitFunctions =
+    std::to_array<std::string_view>({"wait", "waitpid", "waitid", "wait3", "wait4", "system", "pclose"});
 
 ProgramKind classify_program(std::string_view name) {
   if (std::ranges::count(kWrapperPrograms, name) != 0) return ProgramKind::kWrapper;
@@ -117,21 +120,10 @@ class ProcessProbe {
     if (info_.stat.environment_address == 0)
       return make_error(EAGAIN, "exec has not copied the variables yet");
     info_.access = Access::kReadable;
-    if (info_.launcher) return {};
     // A shell points `environ` at the variables of its last command.
-    if (info_.kind != ProgramKind::kOther) {
-      info_.child_wait = ChildWait::kExit;
-    } else {
-      publish_(info_);
-      if (Status status = read_loader_state(); !status) return status;
-    }
-    info_.output_channels.clear();
-    for (const char* name : {"fd/1", "fd/2"}) {
-      const std::string output = info_.has_claims() ? read_link(name) : "";
-      if (output.starts_with("pipe:") || output.starts_with("/dev/pts/"))
-        info_.output_channels.insert(output);
-    }
-    return {};
+    if (info_.launcher || info_.kind != ProgramKind::kOther) return {};
+    publish_(info_);
+    return read_loader_state();
   }
 
   Status read_program() {
@@ -149,7 +141,8 @@ class ProcessProbe {
     info_.launcher = find_launcher_program(info_.stat.command, info_.arguments);
     // A site's `mpirun` can be a script that runs the real one.
     if (info_.kind == ProgramKind::kWrapper) info_.launcher.reset();
-    info_.environ_address = info_.searched_virtual_bytes = 0;
+    info_.environ_address = info_.searched_virtual_bytes = info_.imports_virtual_bytes = 0;
+    info_.can_await_child = true;
     info_.variable_addresses.clear();
     info_.library = CommunicationLibrary::kNone;
     if (const std::string link = read_link("ns/net"); !link.empty())
@@ -188,7 +181,11 @@ class ProcessProbe {
             read_spawned_group_number(*memory_, get_loader_state(*memory_), read_file("maps").value_or(""));
       }
     }
-    info_.child_wait = read_child_wait(process_, thread_id_, info_, memory_ ? &*memory_ : nullptr);
+    // A kernel without CONFIG_PROC_CHILDREN has no file `children`.
+    if (memory_ && info_.library == CommunicationLibrary::kNone &&
+        (info_.stat.thread_count > 1 || read_file("children") != "") &&
+        std::exchange(info_.imports_virtual_bytes, info_.stat.virtual_bytes) != info_.stat.virtual_bytes)
+      info_.can_await_child = get_loader_state(*memory_).may_import(kWaitFunctions);
     return {};
   }
 

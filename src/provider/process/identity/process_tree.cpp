@@ -10,6 +10,13 @@ bool ProcessInfo::is_address_space_released() const {
   return address_space && process::is_address_space_released(*address_space);
 }
 
+bool ProcessInfo::is_worker() const {
+  return stat.is_forked || std::ranges::any_of(arguments, [](const std::string& argument) {
+           return argument.starts_with("from multiprocessing.") ||
+                  argument.find("loky.backend.") != std::string::npos;
+         });
+}
+
 ProcessTree::ProcessTree(std::vector<ProcessInfoPointer> processes) : processes_(std::move(processes)) {
   std::ranges::sort(processes_, {}, &ProcessInfo::get_key);
   for (const ProcessInfoPointer& process : processes_) nodes_[process->pid].process = process.get();

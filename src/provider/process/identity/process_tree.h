@@ -3,7 +3,6 @@
 
 #include <map>
 #include <memory>
-#include <set>
 
 #include "provider/process/identity/launchers.h"
 #include "provider/process/process.h"
@@ -28,14 +27,6 @@ enum class ProgramKind : uint8_t {
 
 enum class CommunicationLibrary : uint8_t { kNone, kMpi, kOther };
 
-// Whether a process waits for a child.
-enum class ChildWait : uint8_t {
-  kNone,
-  kInput,     // It waits for a descriptor, which may be a child's output.
-  kPossible,  // It would notice the exit: it runs, wakes periodically, or is notified.
-  kExit,
-};
-
 struct ProcessInfo {
   pid_t pid = 0;
   uint64_t inode = 0;  // Of /proc/PID. A later process with this PID has another.
@@ -52,9 +43,9 @@ struct ProcessInfo {
   std::string slurm_job;
   std::map<Launcher, RangeSet> local_ranks;  // See EnvironmentClaims.
   CommunicationLibrary library = CommunicationLibrary::kNone;
-  ChildWait child_wait = ChildWait::kNone;
-  uint64_t long_wait_digest = 0;          // Of the registers of the last call that was too long for polling.
-  std::set<std::string> output_channels;  // The pipes and terminals that are its standard output and error.
+  // False only if its code imports no function that awaits a child, so that it cannot be a wrapper.
+  bool can_await_child = true;
+  uint64_t imports_virtual_bytes = 0;  // `stat.virtual_bytes` at the last search for such a function.
   uint64_t network_namespace = 0;
   // /proc/PID/pagemap of a launcher or a process with claims, if readable. It stays bound to one address
   // space.
@@ -67,8 +58,11 @@ struct ProcessInfo {
   uint64_t get_key() const { return make_process_key(pid, stat); }
   bool has_claims() const { return !initial_claims.empty() || !added_claims.empty(); }
   bool lacks_spawned_group_number() const {
-    return spawned_group_number == 0 && !initial_claims.empty() && initial_claims.front().is_spawned;
+    return spawned_group_number == 0 && !initial_claims.empty() &&
+           !initial_claims.front().spawn_node_name.empty();
   }
+  // Whether it runs its parent's code, after a fork or in Python's `multiprocessing` or joblib.
+  bool is_worker() const;
   bool is_not_dumpable() const { return access == Access::kNotDumpable || access == Access::kHidden; }
   // Whether an exec or an exit has released `address_space`. Takes no lock of the process.
   bool is_address_space_released() const;

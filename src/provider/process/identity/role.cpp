@@ -45,28 +45,6 @@ bool has_named_program(const ProcessInfo& parent, const ProcessInfo& child) {
   return false;
 }
 
-// A process of Python's `multiprocessing` or of joblib runs its parent's code, as a forked one does.
-bool is_worker(const ProcessInfo& process) {
-  return process.stat.is_forked || std::ranges::any_of(process.arguments, [](const std::string& argument) {
-           return argument.starts_with("from multiprocessing.") ||
-                  argument.find("loky.backend.") != std::string::npos;
-         });
-}
-
-// Ranks of one program may have different arguments, but an interpreter runs any program.
-uint64_t get_program_key(const ProcessInfo& process) {
-  return is_interpreter(process) ? process.signature : std::hash<std::string>()(process.stat.command);
-}
-
-// Whether `process` may be waiting for the exit of a child, or for its output.
-bool may_be_waiting(const ProcessTree& tree, const ProcessInfo& process) {
-  return process.child_wait != ChildWait::kNone &&
-         std::ranges::any_of(tree.get_children(process.pid), [&](const ProcessInfo* child) {
-           return process.child_wait != ChildWait::kInput ||
-                  !std::ranges::includes(process.output_channels, child->output_channels);
-         });
-}
-
 // A short subcommand is often first read during its exec or its exit, when its program is not visible.
 bool has_known_kind(const ProcessInfo& process) {
   return process.access != Access::kBlocked &&
@@ -79,7 +57,6 @@ struct RoleFinder {
   const ProcessTree& tree;
   const Task& task;
   uint64_t pinned_key;
-  const std::set<uint64_t>& working_programs;
 
   Processes find_candidates() const {
     Processes candidates;
@@ -120,9 +97,9 @@ struct RoleFinder {
       const Processes children = select_members(tree.get_children(pending.back()->pid));
       pending.pop_back();
       for (const ProcessInfo* child : children) {
-        if (child->kind == ProgramKind::kWrapper || (is_worker(*child) && may_be_waiting(tree, *child))) {
+        if (child->kind == ProgramKind::kWrapper || (child->is_worker() && child->can_await_child)) {
           pending.push_back(child);
-        } else if (child->kind == ProgramKind::kOther && has_known_kind(*child) && !is_worker(*child)) {
+        } else if (child->kind == ProgramKind::kOther && has_known_kind(*child) && !child->is_worker()) {
           programs.push_back(child);
         }
       }
@@ -150,8 +127,7 @@ struct RoleFinder {
         })) {
       return Role::kWrapper;
     }
-    if (!may_be_waiting(tree, process) || working_programs.contains(get_program_key(process)))
-      return Role::kRank;
+    if (!process.can_await_child) return Role::kRank;
     if (has_descendant([](Other other) { return other->library != CommunicationLibrary::kNone; }))
       return Role::kWrapper;
     // A wrapper waits for a program, but so does a rank in system(), and either can start it at any time.
@@ -173,8 +149,8 @@ struct RoleFinder {
 RankEvidence classify_rank_evidence(const ProcessTree& tree, const ProcessInfo& rank) {
   if (rank.library == CommunicationLibrary::kNone) {
     // A script's imports alone can take that long.
-    const bool has_worked =
-        !is_interpreter(rank) && rank.stat.cpu_ticks > kMaxWrapperCpuTicks && !may_be_waiting(tree, rank);
+    const bool has_worked = !is_interpreter(rank) && rank.stat.cpu_ticks > kMaxWrapperCpuTicks &&
+                            (!rank.can_await_child || tree.get_children(rank.pid).empty());
     return has_worked ? RankEvidence::kWork : RankEvidence::kNone;
   }
   // See the worker of torch.multiprocessing.spawn in `find_role`.
@@ -185,32 +161,13 @@ RankEvidence classify_rank_evidence(const ProcessTree& tree, const ProcessInfo& 
   return may_spawn_rank ? RankEvidence::kWork : RankEvidence::kProof;
 }
 
-std::set<uint64_t> find_working_programs(const ProcessTree& tree, const std::vector<const Task*>& tasks) {
-  std::map<uint64_t, int> balances;
-  for (const Task* task : tasks) {
-    for (const pid_t pid : task->member_pids) {
-      const ProcessInfo& process = *tree.find_process(pid);
-      const uint64_t key = get_program_key(process);
-      // Only the outermost process of a program counts, not its workers.
-      if (process.stat.is_zombie() ||
-          (&process != task->root && get_program_key(*tree.find_parent(process)) == key))
-        continue;
-      // A process that has neither a child nor much CPU time may be a wrapper that has yet to start its
-      // program.
-      if (tree.get_children(pid).empty() && process.stat.cpu_ticks <= kMaxWrapperCpuTicks) continue;
-      balances[key] += may_be_waiting(tree, process) ? -1 : 1;
-    }
-  }
-  std::set<uint64_t> programs;
-  for (const auto& [key, balance] : balances) {
-    if (balance >= 0) programs.insert(key);
-  }
-  return programs;
-}
-
-Processes find_rank_candidates(const ProcessTree& tree, const Task& task, uint64_t pinned_key,
-                               const std::set<uint64_t>& working_programs) {
-  return RoleFinder{tree, task, pinned_key, working_programs}.find_candidates();
+Processes find_rank_candidates(const ProcessTree& tree, const Task& task, uint64_t pinned_key) {
+  // Invariant: a rank is the same process at the end of a stop as at its start, so a `resume` reaches it.
+  if (const ProcessInfo* rank = tree.find_by_key(pinned_key);
+      rank != nullptr && (rank->stat.state == 'T' || rank->stat.state == 't') &&
+      task.member_pids.contains(rank->pid))
+    return {rank};
+  return RoleFinder{tree, task, pinned_key}.find_candidates();
 }
 
 }  // namespace tgfs::process

@@ -15,13 +15,9 @@ enum class RankEvidence : uint8_t {
 };
 RankEvidence classify_rank_evidence(const ProcessTree& tree, const ProcessInfo& rank);
 
-// Returns the keys of the programs that at least half of a job's `tasks` run without waiting for a child.
-std::set<uint64_t> find_working_programs(const ProcessTree& tree, const std::vector<const Task*>& tasks);
-
 // Returns the processes of `task` that can be the rank: one, or several if the information does not decide.
 // `pinned_key` is that of the process that was the rank before, or 0.
-ProcessTree::Processes find_rank_candidates(const ProcessTree& tree, const Task& task, uint64_t pinned_key,
-                                            const std::set<uint64_t>& working_programs);
+ProcessTree::Processes find_rank_candidates(const ProcessTree& tree, const Task& task, uint64_t pinned_key);
 
 // Keeps only the elements that satisfy `is_preferred`, if there are any.
 template <typename Element, typename Predicate>

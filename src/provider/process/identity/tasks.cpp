@@ -134,8 +134,7 @@ class TaskFinder {
     const auto is_other_rank = [&](const ProcessInfo* sibling) {
       return sibling != &process && has_other_rank(*sibling, claim);
     };
-    if ((is_wrapped || parent.child_wait == ChildWait::kExit) &&
-        !contains_claim(process.initial_claims, claim))
+    if ((is_wrapped || !process.is_worker()) && !contains_claim(process.initial_claims, claim))
       return std::ranges::any_of(tree_.get_children(process.stat.parent_pid), is_other_rank);
     if (is_wrapped || claim.launcher != Launcher::kTorch) return true;
     // A program that copies its rank to PyTorch's variables stays in its launcher's job. Otherwise the job

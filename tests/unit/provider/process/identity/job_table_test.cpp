@@ -91,34 +91,39 @@ TEST_F(JobTableTest, RankThatStartsTheOtherRanksStaysARank) {
   EXPECT_THAT(scan_only_job("torch-a-1").rank_pids, ElementsAre(Pair(0, first), Pair(1, second)));
 }
 
-TEST_F(JobTableTest, RankThatWaitsForASubcommandStaysTheRankWhileItsPeerWorks) {
+TEST_F(JobTableTest, NoPeerDecidesBetweenAParentAndItsChild) {
   const std::array pids{start_slurm_task(0, 2, "solver"), start_slurm_task(1, 2, "solver")};
-  const auto start_subcommand = [&](pid_t pid) {
-    start_program(pid, "convert a b");
-    get_process(pid).child_wait = ChildWait::kExit;
-  };
-  start_subcommand(pids[0]);
-  EXPECT_THAT(scan_only_job("7.0").rank_pids, ElementsAre(Key(1))) << "its idle peer may be a wrapper too";
+  start_program(pids[0], "convert a b");
   get_process(pids[1]).stat.cpu_ticks = 900;
-  EXPECT_EQ(scan_only_job("7.0").rank_pids.at(0), pids[0]) << "its peer shows that the program does work";
-  advance_time(1000);
-  start_subcommand(pids[1]);
-  EXPECT_EQ(scan_only_job("7.0").description.absent_ranks.at(1).cause.code, ENOTUNIQ)
-      << "both may be wrappers";
+  EXPECT_EQ(scan_only_job("7.0").rank_pids.at(0), pids[0]) << "it cannot await its child";
+  get_process(pids[0]).can_await_child = true;
+  EXPECT_EQ(scan_only_job("7.0").description.absent_ranks.at(0).cause.code, ENOTUNIQ);
+}
+
+TEST_F(JobTableTest, RankDoesNotMoveDuringItsStop) {
+  const pid_t driver = start_slurm_task(0, 1, "driver");
+  const pid_t shell = start_program(driver, "bash -c");
+  scan_jobs();
+  get_process(driver).stat.state = 'T';
+  const pid_t solver = start_program(shell, "solver");
+  get_process(solver).library = CommunicationLibrary::kMpi;
+  EXPECT_EQ(scan_only_job("7.0").rank_pids.at(0), driver);
+  get_process(driver).stat.state = 'S';
+  EXPECT_EQ(scan_only_job("7.0").rank_pids.at(0), solver);
 }
 
 TEST_F(JobTableTest, ProgramThatLaterRunsAUtilityIsTheRank) {
   const pid_t pid = start_slurm_task(0, 1, "solver");
   advance_time(1000);
   start_program(start_program(pid, "bash -c"), "tee log");
-  get_process(pid).child_wait = ChildWait::kExit;
+  get_process(pid).can_await_child = true;
   EXPECT_THAT(scan_only_job("7.0").rank_pids, ElementsAre(Pair(0, pid)));
 }
 
 TEST_F(JobTableTest, ProgramThatRunsAUtilityAtOnceIsTheRank) {
   const pid_t pid = start_slurm_task(0, 1, "solver");
   start_program(start_program(pid, "bash -c"), "tee log");
-  get_process(pid).child_wait = ChildWait::kExit;
+  get_process(pid).can_await_child = true;
   EXPECT_THAT(scan_only_job("7.0").rank_pids, ElementsAre(Pair(0, pid)));
 }
 
@@ -126,7 +131,7 @@ TEST_F(JobTableTest, SubcommandThatIsFirstReadDuringItsExitIsNotTheRank) {
   const pid_t pid = start_slurm_task(0, 1, "solver");
   ProcessInfo& subcommand = get_process(start_program(pid, "tee log"));
   subcommand = {.pid = subcommand.pid, .stat = subcommand.stat, .access = Access::kExiting};
-  get_process(pid).child_wait = ChildWait::kExit;
+  get_process(pid).can_await_child = true;
   EXPECT_THAT(scan_only_job("7.0").rank_pids, ElementsAre(Pair(0, pid)));
 }
 
@@ -134,7 +139,7 @@ TEST_F(JobTableTest, ScanBeforeTheFirstForkDoesNotMakeAWrapperTheRank) {
   const pid_t wrapper = start_slurm_task(0, 1, "supervise");
   scan_jobs();
   const pid_t program = start_program(wrapper, "solver");
-  get_process(wrapper).child_wait = ChildWait::kPossible;
+  get_process(wrapper).can_await_child = true;
   EXPECT_EQ(scan_only_job("7.0").description.absent_ranks.at(0).cause.code, ENOTUNIQ);
   get_process(program).library = CommunicationLibrary::kOther;
   EXPECT_THAT(scan_only_job("7.0").rank_pids, ElementsAre(Pair(0, program)));
@@ -144,7 +149,7 @@ TEST_F(JobTableTest, CpuTimeOfPollingDoesNotMakeAWrapperTheRank) {
   const pid_t wrapper = start_slurm_task(0, 1, "supervise");
   get_process(start_program(wrapper, "solver")).stat.cpu_ticks = 900'000;
   get_process(wrapper).stat.cpu_ticks = 900;
-  get_process(wrapper).child_wait = ChildWait::kPossible;
+  get_process(wrapper).can_await_child = true;
   EXPECT_EQ(scan_only_job("7.0").description.absent_ranks.at(0).cause.code, ENOTUNIQ);
 }
 
@@ -159,7 +164,7 @@ TEST_P(JobTableTimingTest, NoTimeSelectsTheParentOrItsChild) {
   advance_time(delay_ticks);
   get_process(start_program(parent, "solver")).stat.cpu_ticks = child_ticks;
   get_process(parent).stat.cpu_ticks = parent_ticks;
-  get_process(parent).child_wait = ChildWait::kExit;
+  get_process(parent).can_await_child = true;
   for (const char* scan : {"a later scan", "the first scan"}) {
     EXPECT_EQ(scan_only_job("7.0").description.absent_ranks.at(0).cause.code, ENOTUNIQ) << scan;
     forget_scans();
@@ -174,7 +179,7 @@ TEST_F(JobTableTest, OneWrapperWithoutItsProgramDoesNotMakeTheOtherWrappersRanks
   for (const int rank : {0, 1}) {
     const pid_t wrapper = start_slurm_task(rank, 3, "supervise");
     start_program(wrapper, "solver");
-    get_process(wrapper).child_wait = ChildWait::kExit;
+    get_process(wrapper).can_await_child = true;
   }
   start_slurm_task(2, 3, "supervise");
   EXPECT_THAT(scan_only_job("7.0").rank_pids, ElementsAre(Key(2)));
@@ -230,7 +235,7 @@ TEST_F(JobTableTest, SecondJobWithTheSameVariablesMakesPinnedRanksAmbiguous) {
   EXPECT_EQ(find_job(scan_jobs(), "torch-a-1").error().code, ENOTUNIQ);
 }
 
-TEST_F(JobTableTest, SpawnedGroupsOfOneProxyAreJobsWithStableNames) {
+TEST_F(JobTableTest, SpawnedRankIsAJobUntilItsGroupsNumberIsReadable) {
   const pid_t proxy = start_program(get_shell_pid(), kProxy);
   std::vector<pid_t> pids;
   for (const char* spawned : {"0", "1", "1"}) {
@@ -238,6 +243,11 @@ TEST_F(JobTableTest, SpawnedGroupsOfOneProxyAreJobsWithStableNames) {
       pids.push_back(start_program(proxy, "solver",
                                    fmt::format("PMI_SPAWNED={} PMI_RANK={} PMI_SIZE=2", spawned, rank)));
   }
+  EXPECT_EQ(scan_jobs().size(), 5);
+  const Job& job = scan_jobs().at(fmt::format("mpich-login-4001.pid{}.cn1", pids[3]));
+  EXPECT_THAT(job.rank_pids, ElementsAre(Pair(1, pids[3])));
+  EXPECT_THAT(job.description.absent_ranks.at(0).cause.message, HasSubstr("not readable"));
+  for (const uint32_t index : {2, 3, 4, 5}) get_process(pids[index]).spawned_group_number = index / 2;
   EXPECT_THAT(scan_jobs(),
               ElementsAre(Key("mpich-login-4001"), Key("mpich-login-4001.1"), Key("mpich-login-4001.2")));
   end_process(pids[2]);

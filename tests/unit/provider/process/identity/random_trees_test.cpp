@@ -45,7 +45,7 @@ class RandomJob {
         parent_pid_ = builder_.start_program(
             builder_.start_program(TreeBuilder::kInitPid, "slurmstepd"), "bash step.sh",
             fmt::format("SLURM_JOB_ID={} SLURM_STEP_ID=0 SLURM_PROCID=0", number_));
-        builder_.get_process(parent_pid_).child_wait = ChildWait::kExit;
+        builder_.get_process(parent_pid_).can_await_child = true;
       }
       parent_pid_ = builder_.start_program(parent_pid_, format_text(model_.command_line));
       if (is_torchrun() && draw_number(2) == 0) builder_.make_subreaper(parent_pid_);
@@ -124,7 +124,7 @@ class RandomJob {
         // A shell, a program that waits, and one that polls.
         const pid_t pid =
             start_next(std::array{"bash run.sh", "supervise", "sandbox --bind / solver -n 4"}[wrapper]);
-        builder_.get_process(pid).child_wait = wrapper == 2 ? ChildWait::kNone : ChildWait::kExit;
+        builder_.get_process(pid).can_await_child = wrapper != 2;
         if (wrapper != 0 || draw_number(2) == 0) continue;
         const pid_t subshell = builder_.fork_process(pid);
         builder_.start_program(subshell, "monitor");

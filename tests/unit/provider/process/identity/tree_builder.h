@@ -34,7 +34,7 @@ class TreeBuilder {
     ProcessInfo& child = (processes_[pid] = processes_.at(parent_pid)).info;
     child.pid = pid;
     child.access = Access::kReadable;
-    child.child_wait = ChildWait::kNone;
+    child.can_await_child = false;
     child.stat.parent_pid = parent_pid;
     child.stat.is_forked = true;
     child.stat.start_ticks = ticks_;
