@@ -224,27 +224,27 @@ bool ProcessObserver::is_alone(const ObservedThread& observed) const {
 
 evidence::Thread ProcessObserver::describe_thread(const ObservedThread& observed) const {
   const ThreadTracker& tracker = observed.tracker;
-  ThreadContext context{.is_main = !is_child_ && &observed == &threads_.at(main_thread_id_),
-                        .is_alone = is_alone(observed)};
+  const bool is_main = &observed == &threads_.at(main_thread_id_);
+  ThreadContext context{.is_main = is_main && !is_child_, .is_alone = is_alone(observed)};
+  const bool owns_pages =
+      pages_ && context.is_alone && tracker.has_run() && (is_main || !tracker.is_library_thread());
   // An interpreter changes its heap without any progress, and its variables are in the samples.
-  const bool owns_memory = pages_ && context.is_alone && tracker.has_run() && !has_interpreter_ &&
-                           (!tracker.is_library_thread() || &observed == &threads_.at(main_thread_id_));
-  if (owns_memory) context.global_counters = pages_->global_values.list_counters(kMinWordChangeCount);
+  const bool owns_words = owns_pages && !has_interpreter_;
+  if (owns_words) context.global_counters = pages_->global_values.list_counters(kMinWordChangeCount);
   evidence::Thread thread = tracker.describe_thread(context);
   if (!pages_ || thread.activity == Activity::kUnknown) return thread;
 
-  if ((thread.is_busy ||
-       (context.is_alone && tracker.has_run() && !tracker.is_library_thread() && !tracker.is_in_call())) &&
-      pages_->computed_page_count >= (has_interpreter_ ? kMinRuntimePageCount : kMinComputedPageCount))
+  const size_t min_page_count = has_interpreter_ ? kMinRuntimePageCount : kMinComputedPageCount;
+  if ((thread.is_busy || (owns_pages && !tracker.is_in_call())) &&
+      pages_->computed_page_count >= min_page_count)
     thread.activity = Activity::kAdvances;
   // Samples in one call do not show that the call computes, or that a network adapter fills its buffer.
-  const size_t page_count = pages_->changed_page_count;
-  if (tracker.is_in_call() && tracker.has_run() && context.is_alone && page_count >= kMinComputedPageCount)
-    thread.moved_data =
-        std::max(thread.moved_data, page_count >= kMinRuntimePageCount || pages_->growth_round_count > 1
-                                        ? Volume::kBulk
-                                        : Volume::kLittle);
-  if (!owns_memory) return thread;
+  if (owns_pages && tracker.is_in_call() && pages_->changed_page_count >= kMinComputedPageCount) {
+    const bool is_bulk =
+        pages_->changed_page_count >= kMinRuntimePageCount || (owns_words && pages_->growth_round_count > 1);
+    thread.moved_data = std::max(thread.moved_data, is_bulk ? Volume::kBulk : Volume::kLittle);
+  }
+  if (!owns_words) return thread;
   // A communication library counts its polls on the heap.
   const bool owns_heap = !tracker.is_in_call() && !tracker.has_polled();
   const bool has_results =
@@ -253,10 +253,10 @@ evidence::Thread ProcessObserver::describe_thread(const ObservedThread& observed
   const bool searches =
       thread.is_busy && owns_heap && pages_->new_state_count > kMinWordChangeCount &&
       pages_->global_values.count_irregular_words() + pages_->heap_values.count_irregular_words() > 1;
-  if (has_results || searches) thread.activity = Activity::kAdvances;
+  const bool counts_calls = tracker.is_in_call() && !context.global_counters.empty();
   if (tracker.is_in_call() && pages_->has_changed_globals)
     thread.activity = std::max(thread.activity, Activity::kChanges);
-  if (tracker.is_in_call() && !context.global_counters.empty()) thread.activity = Activity::kAdvances;
+  if (has_results || searches || counts_calls) thread.activity = Activity::kAdvances;
   return thread;
 }
 
