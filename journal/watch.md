@@ -28,6 +28,9 @@ These options were compared by their results on the table's scenarios, by reason
 A proof that follows a reported stall must last for `--after` again, because the natural response to the report is to attach a debugger. That stops a rank,
 and can close the graph.
 
+A step of `sleep infinity` is `hung` by proof, and is also the usual placeholder that a batch script ends. Beside such a step, the script and its
+commands are therefore sampled as a further step. They are not sampled otherwise, because a monitor in the script would then hide every deadlock.
+
 ## What changed on the way
 
 - The first version kept one evidence file open for a whole stall. Evidence is cumulative, so one early event then kept a real deadlock `stalled` for ever.
@@ -36,6 +39,7 @@ and can close the graph.
   with `--after 10s` was reported after 49 s. Such a window is now replaced, with a length that doubles, because a slow loop needs a long one.
 - At first a stall was reported only if all steps were stalled. `vmstat` in its own step reads enough of `/proc` to be `progressing`, and hid the main step's stall.
   An I/O-bound solver looks the same, so the largest step's stall is now always reported, and only the exit needs all steps.
+- The batch script was always `progressing`, because `tgfs watch` is its child. Evidence now leaves out tgfs's own programs.
 - The node timeout first counted while Slurm had suspended the job, so the first round after the resumption would have ended the watch. It counts only while the job runs.
 - A stall and a later hang put two reports into `--output /dev/stdout`, which `--load` refused. It now shows the last.
 

@@ -187,7 +187,11 @@ JobDiagnosis JobObserver::diagnose(RankNames& rank_names) {
   const auto format_set = [&](const RangeSet& ranks) {
     return abbreviate_counted_ranks(rank_names.format_set(select_abbreviated_ranges(ranks)), ranks.size());
   };
-  return {diagnosis::diagnose_job(observation, format_set), observation.sample_count, observation.duration};
+  const bool awaits_only_signals = std::ranges::all_of(observation.classes, [](const auto& rank_class) {
+    return rank_class.evidence.threads.front().wait.kind == evidence::WaitKind::kSignal;
+  });
+  return {diagnosis::diagnose_job(observation, format_set), observation.sample_count, observation.duration,
+          awaits_only_signals};
 }
 
 Result<JobDiagnosis> finish_diagnosis(JobObserver& observer, const Options& options, RankNames& rank_names) {

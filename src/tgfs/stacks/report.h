@@ -28,6 +28,7 @@ struct StackClass {
 struct JobDiagnosis : diagnosis::Diagnosis {
   uint32_t sample_count = 0;
   Duration duration{};
+  bool awaits_only_signals = false;  // In the main thread of each rank, as `sleep infinity` does.
   std::map<uint64_t, Representative> representatives;  // By the lowest rank of a suspect.
 
   std::optional<Representative> find_representative(const diagnosis::Suspect& suspect) const {

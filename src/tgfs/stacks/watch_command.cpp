@@ -16,6 +16,8 @@
 namespace tgfs::stacks {
 namespace {
 
+constexpr std::string_view kScriptName = "the batch script";
+
 struct WatchOptions : Options {
   Duration stall_timeout = std::chrono::minutes(10);
   std::string exit_verdict = "hung";
@@ -50,7 +52,20 @@ class Watcher {
   }
 
  private:
+  // A step that only awaits a signal may be a placeholder that the batch script will end. The script's own
+  // commands then count as a further step.
+  bool needs_script(const WatchTarget::Listing& listing) {
+    const bool has_placeholder = std::ranges::any_of(monitors_, [&](const auto& entry) {
+      return listing.jobs.contains(entry.first) && entry.second.has_response() &&
+             entry.second.get_diagnosis().awaits_only_signals;
+    });
+    if (!target_.has_all_steps() || !has_placeholder) return false;
+    if (!script_options_) script_options_ = target_.select_batch_script(options_);
+    return script_options_.has_value();
+  }
+
   void update_monitors(WatchTarget::Listing listing) {
+    if (needs_script(listing)) listing.jobs.emplace(kScriptName);
     for (auto entry = monitors_.begin(); entry != monitors_.end();) {
       // A job whose nodes do not answer is not listed.
       if (!listing.is_complete && entry->second.has_window()) listing.jobs.insert(entry->first);
@@ -65,7 +80,7 @@ class Watcher {
     Options options = options_;
     for (const std::string& job : listing.jobs) {
       options.job = job;
-      monitors_.try_emplace(job, session_, options);
+      monitors_.try_emplace(job, session_, job == kScriptName ? *script_options_ : options);
     }
     tracker_.set_jobs(Clock::now(), listing.jobs);
   }
@@ -182,6 +197,7 @@ class Watcher {
   EndDetector end_detector_{options_.stall_timeout};
   std::map<std::string, JobMonitor> monitors_;
   std::optional<JobMonitor> last_monitor_;  // Of the job that has disappeared last.
+  std::optional<Options> script_options_;
   std::map<std::string, std::string> logged_summaries_;
   bool has_queried_slurm_ = false;
 };

@@ -6,6 +6,7 @@
 #include "base/common/parsing.h"
 #include "tgfs/launch/launch_plan.h"
 #include "tgfs/launch/srun_launcher.h"
+#include "tgfs/stacks/group_selection.h"
 #include "tgfs/stacks/job_observer.h"
 #include "tgfs/stacks/job_selection.h"
 
@@ -157,6 +158,16 @@ Result<WatchTarget::Listing> WatchTarget::list_jobs() {
     if (!has_all_steps_ && !launcher_) find_launcher(name);
   }
   return listing;
+}
+
+std::optional<Options> WatchTarget::select_batch_script(Options options) {
+  // slurmd runs its copy of the script under this name.
+  const auto path = session_->create_group(
+      fmt::format("nodes/@all:timeout={}/proc/@all:where=command=slurm_script", options.timeout));
+  if (!path) return std::nullopt;
+  options.group_name = path->substr(path->find('/') + 1);
+  if (!select_group(*session_, options) || options.group->members.empty()) return std::nullopt;
+  return options;
 }
 
 void WatchTarget::forget_slurm_job() {

@@ -28,6 +28,8 @@ class WatchTarget {
   // Returns the Slurm job that is the target or runs it, or an empty string.
   const std::string& get_slurm_job() const { return slurm_job_; }
   bool has_all_steps() const { return has_all_steps_; }
+  // Returns `options` with a group of the batch scripts on the nodes, if there is one.
+  std::optional<Options> select_batch_script(Options options);
   // For ranks that have outlived the Slurm job whose variables they have.
   void forget_slurm_job();
   // Returns whether a launcher can restart the ranks, or an error if that is unknown.

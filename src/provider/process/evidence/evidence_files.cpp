@@ -60,6 +60,11 @@ Result<std::vector<ProcessPointer>> list_descendants_and_orphans(const ProcessSn
                                                                  std::set<uint64_t>& orphan_keys) {
   auto processes = snapshot.list_descendants(process);
   if (!processes) return processes;
+  // A `tgfs watch` in a script is no work of that script.
+  std::erase_if(*processes, [&](const ProcessPointer& child) {
+    const ProcessInfo* info = snapshot.tree.find_by_key(child->get_key());
+    return info != nullptr && info->stat.command.starts_with("tgfs");
+  });
   for (const ProcessInfo* info : list_orphans(snapshot, *snapshot.tree.find_by_key(process.get_key()))) {
     auto orphan = snapshot.open_process(info->pid);
     if (!orphan && orphan.error().code != ESRCH && info->access != Access::kHidden)
