@@ -51,8 +51,7 @@ def test_shell_redirections(cluster, root, tmp_path, read_copies):
 
 def test_touch_and_truncate(cluster, root, read_copies):
     path = cluster.mount / root / GROUP_PATH
-    subprocess.run(["touch", path], check=True)
-    assert read_copies() == {b""}
+    assert subprocess.run(["touch", path], check=False).returncode == 1
     path.write_text("content")
     subprocess.run(["touch", path], check=True)
     assert read_copies() == {b"content"}
@@ -60,13 +59,47 @@ def test_touch_and_truncate(cluster, root, read_copies):
     assert read_copies() == {b""}
 
 
-def test_reading_a_report_does_not_move_the_next_write(cluster, root, read_copies):
-    with (cluster.mount / root / GROUP_PATH).open("w+b", buffering=0) as file:
-        for part in (b"one", b"two"):
-            file.write(part)
-            assert file.read().startswith(b"complete")
-        os.pwrite(file.fileno(), b"N", 1)
-    assert read_copies() == {b"oNetwo"}
+def test_offset_option_is_the_origin_of_the_writes(cluster, root, tmp_path, read_copies):
+    (cluster.mount / root / GROUP_PATH).write_text("0123456789")
+    with (cluster.mount / root / "@all:offset=4/files/data/file").open("r+b", buffering=0) as file:
+        file.write(b"ab")
+        assert read_copies() == {b"0123ab6789"}
+        os.pwrite(file.fileno(), b"c", 3)
+        os.posix_fallocate(file.fileno(), 0, 7)
+        with raises_errno(errno.ESPIPE):
+            file.seek(0, os.SEEK_END)
+    assert read_copies() == {b"0123ab6c89\0"}
+    assert subprocess.run(["truncate", "-s+1", file.name], check=False).returncode == 1
+    assert read_copies() == {b"0123ab6c89\0"}
+
+
+@pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_RDWR, os.O_WRONLY | os.O_CREAT])
+def test_open_without_a_position_is_refused(cluster, root, tmp_path, flags):
+    (tmp_path / "sim1/file").write_text("old")
+    with raises_errno(errno.ESPIPE):
+        os.open(cluster.mount / root / GROUP_PATH, flags)
+    assert [path.read_text() for path in tmp_path.glob("sim*/*")] == ["old"]
+
+
+@pytest.mark.parametrize("flag", [os.O_TRUNC, os.O_APPEND])
+def test_truncation_and_append_imply_creation(cluster, root, tmp_path, read_copies, flag):
+    (tmp_path / "sim1/file").touch()
+    os.close(os.open(cluster.mount / root / GROUP_PATH, os.O_WRONLY | flag))
+    assert read_copies() == {b""}
+
+
+def test_appends_appear_at_each_commit(cluster, root, read_copies):
+    with (cluster.mount / root / GROUP_PATH).open("ab", buffering=0) as file:
+        file.write(b"a")
+        assert read_copies() == {b""}
+        os.fsync(file.fileno())
+        file.write(b"b")
+        assert read_copies() == {b"a"}
+    assert read_copies() == {b"ab"}
+    descriptor = os.open(file.name, os.O_WRONLY | os.O_APPEND | os.O_SYNC)
+    os.write(descriptor, b"c")
+    assert read_copies() == {b"abc"}
+    os.close(descriptor)
 
 
 def test_oversized_group_write_leaves_the_files_unchanged(cluster, root, read_copies):
@@ -88,7 +121,7 @@ def test_large_group_write_through_the_mount_is_whole(cluster, root, read_copies
 
 
 @pytest.mark.parametrize("path", [SINGLE_PATH, GROUP_PATH])
-def test_flags_take_effect_at_the_open_and_keep_the_inode(cluster, root, tmp_path, path):
+def test_creation_is_immediate_and_a_replacement_keeps_the_inode(cluster, root, tmp_path, path):
     local_path = tmp_path / "sim1/file"
     with (cluster.mount / root / path).open("x"):
         assert local_path.exists()
@@ -97,8 +130,9 @@ def test_flags_take_effect_at_the_open_and_keep_the_inode(cluster, root, tmp_pat
     with local_path.open("ab", buffering=0) as job_log:
         job_log.write(b"old content\n")
         with (cluster.mount / root / path).open("wb", buffering=0) as file:
-            assert local_path.read_bytes() == b""
+            assert local_path.read_bytes() == b"old content\n"
             file.write(b"tool\n")
+            assert local_path.read_bytes() == (b"tool\n" if path == SINGLE_PATH else b"old content\n")
         job_log.write(b"job\n")
     assert local_path.read_bytes() == b"tool\njob\n"
     subprocess.run(
@@ -120,32 +154,6 @@ def test_flag_after_a_word_is_refused(cluster, root, read_copies):
     assert "--append" in cluster.run("write", "-h").stdout
 
 
-def test_end_of_a_group(cluster, root, tmp_path, read_copies):
-    path = cluster.mount / root / GROUP_PATH
-    path.write_bytes(b"0123")
-    with path.open("r+b", buffering=0) as file:
-        assert os.fstat(file.fileno()).st_size == file.seek(0, os.SEEK_END) == 4
-        file.write(b"4")
-        os.posix_fallocate(file.fileno(), 0, 6)
-    with path.open("ab", buffering=0) as file:
-        file.write(b"6")
-        file.truncate()
-    assert read_copies() == {b"01234\x006"}
-
-    (tmp_path / "sim1/file").write_bytes(b"0")
-    with path.open("r+b", buffering=0) as file:
-        with raises_errno(errno.ESPIPE):
-            file.seek(0, os.SEEK_END)
-        file.seek(os.fstat(file.fileno()).st_size)  # As glibc's fseek.
-        with raises_errno(errno.EIO):
-            file.write(b"x")
-    with path.open("ab", buffering=0) as file:
-        file.write(b"7")
-        with raises_errno(errno.ESPIPE):
-            file.truncate()
-    assert read_copies() == {b"01234\x0067", b"07"}
-
-
 def test_touch_creates_the_missing_members(cluster, root, tmp_path, read_copies):
     (tmp_path / "sim1/file").touch()
     subprocess.run(["touch", "--date=@1000000000", cluster.mount / root / GROUP_PATH], check=True)
@@ -158,14 +166,18 @@ def test_read_only_open_creates_a_lock_file(cluster, root, tmp_path):
     assert (tmp_path / "sim1/file").exists()
 
 
-def test_redirection_fills_the_live_members_when_one_fails(cluster, root, tmp_path):
-    (tmp_path / "sim0/file").write_text("old content")
+def test_only_a_quorum_accepts_an_unwritable_member(cluster, root, tmp_path):
+    (tmp_path / "sim0/file").write_text("old")
     os.mkfifo(tmp_path / "sim2/file")
-    with (cluster.mount / root / GROUP_PATH).open("wb", buffering=0) as file, raises_errno(errno.EIO):
-        file.write(b"new")
-    assert [(tmp_path / node / "file").read_text() for node in NODES[:2]] == ["new", "new"]
+    with raises_errno(errno.EINVAL):
+        (cluster.mount / root / GROUP_PATH).open("wb")
+    assert (tmp_path / "sim0/file").read_text() == "old"
+    assert not (tmp_path / "sim1/file").exists()
+    assert "0 of 3 members ok" in (cluster.mount / "results/last").read_text()
     with raises_errno(errno.EIO):
-        (cluster.mount / root / GROUP_PATH).open("wb").close()
+        (cluster.mount / root / "@all:quorum=2/files/data/file").write_text("new")
+    assert [(tmp_path / node / "file").read_text() for node in NODES[:2]] == ["new", "new"]
+    assert "failed: sim2" in (cluster.mount / "results/last").read_text()
 
 
 def test_large_files(cluster, root, tmp_path, read_copies):

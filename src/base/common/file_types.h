@@ -62,12 +62,12 @@ struct ByteRange {
   uint64_t length = UINT64_MAX;
   bool is_tail = false;          // Selects the last `length` bytes; `offset` is 0.
   bool is_version = false;       // Selects the encoded FileVersion of a real file instead of its bytes.
-  bool is_size = false;          // Selects the size of a real file, in decimal, instead of its bytes.
+  bool is_time = false;          // Selects the modification time of a real file, in decimal nanoseconds.
   bool is_line_aligned = false;  // A tail that starts inside a line includes the start of that line.
   CursorMode cursor_mode = CursorMode::kPlain;
 
   bool operator==(const ByteRange&) const = default;
-  TGFS_FIELDS(offset, length, is_tail, is_version, is_size, is_line_aligned, cursor_mode)
+  TGFS_FIELDS(offset, length, is_tail, is_version, is_time, is_line_aligned, cursor_mode)
 };
 
 // A flag of `open` for a single real file: writes at consecutive offsets collect a new content, and an empty
@@ -83,21 +83,18 @@ enum class WriteMode : uint8_t {
   kReplace,  // As kStage, and then installs the new content atomically.
   kStage,    // Adds to a new content, which starts at offset 0 and is not yet visible.
   // These have no data. Only a real file sees them.
-  kOpen,             // Creates a missing file.
+  kCheckAccess,  // Fails if kOpen would.
+  kOpen,         // Creates a missing file. With `should_truncate`, later changes are staged until kCommit.
   kOpenExclusively,  // As kOpen, but fails with EEXIST if the name exists. See `creation_token`.
+  kCommit,           // Moves the staged bytes into the file's inode.
+  kDiscard,          // Drops them, and fails. `may_stage` says that the call has only staged.
   kResize,           // Sets the size to `offset`.
   kAllocate,         // As posix_fallocate of `range_size` bytes at `offset`.
   kSync,             // As fsync.
   kSetTime,          // Sets the modification time.
-  kTestLock,         // Fails with EDEADLK if a process has a write lock on `range_size` bytes at `offset`.
-  // Fails if the file is one of `refused_files`, or if it lacks `needs_write_access`, or if neither is given.
-  kRefuse,
 };
 
-// A write at this offset fails in a real file.
-inline constexpr uint64_t kAmbiguousOffset = uint64_t{1} << 63;
-
-constexpr bool has_data(WriteMode mode) { return mode < WriteMode::kOpen; }
+constexpr bool has_data(WriteMode mode) { return mode < WriteMode::kCheckAccess; }
 
 // A control file ignores `mode` and `offset`.
 struct WriteRequest {
@@ -105,18 +102,21 @@ struct WriteRequest {
   WriteMode mode = WriteMode::kReplace;
   uint64_t offset = 0;
   uint32_t creation_permissions = kDefaultPermissions;  // Of a new file, before the node server's umask.
-  bool should_truncate = false;  // First empties a real file in place, unless this open has already done so.
-  bool should_sync = false;      // As O_SYNC.
+  bool should_truncate = false;    // The open has O_TRUNC, which not every member has confirmed.
+  bool should_sync = false;        // As O_SYNC.
   bool needs_replacement = false;  // Fails unless this open has replaced the file.
   // A call above kMaxWriteBytes has parts with consecutive sequence numbers. A file that missed a part fails
   // the later ones.
   uint64_t sequence_number = 0;
   bool is_continuation = false;
-  uint64_t remaining_size = 0;  // Of the later parts that are written together with this one.
+  bool needs_earlier_requests = false;  // Fails unless all earlier requests of the open have succeeded.
+  // The data may await kCommit. Without this, an append commits those before it, and so does a write that
+  // differs from the file's old content.
+  bool may_stage = false;
+  bool is_append_only = false;            // For kOpen.
+  std::optional<uint64_t> expected_size;  // kResize fails with ESPIPE if the file has another size.
   // Unless 0, marks a new file until the next kOpen, so that members that share the directory recognize it.
   uint64_t creation_token = 0;
-  std::vector<FileVersion> refused_files;
-  bool needs_write_access = false;  // For kRefuse.
   uint64_t range_size = 0;
   int64_t modification_seconds = 0;
   int64_t modification_nanoseconds = 0;     // May be UTIME_NOW.
@@ -125,9 +125,9 @@ struct WriteRequest {
   TimePoint arrival_time = kNever;          // At the node server. Not sent.
 
   TGFS_FIELDS(data, mode, offset, creation_permissions, should_truncate, should_sync, needs_replacement,
-              sequence_number, is_continuation, remaining_size, creation_token, refused_files,
-              needs_write_access, range_size, modification_seconds, modification_nanoseconds, lease_owner,
-              open_lease_owners)
+              sequence_number, is_continuation, needs_earlier_requests, may_stage, is_append_only,
+              expected_size, creation_token, range_size, modification_seconds, modification_nanoseconds,
+              lease_owner, open_lease_owners)
 };
 
 enum class OpenMode : uint8_t {

@@ -100,6 +100,7 @@ Result<GroupOptions> parse_options(std::span<const std::string_view> items) {
     if (const Status status = set_option(key, std::move(*value), options); !status)
       return forward_error(status);
   }
+  options.has_offset = has_key("offset");
   options.range.is_tail = has_key("tail");
   options.range.is_line_aligned = options.range.is_tail && has_key("pattern");
   if (options.range.is_tail && (has_key("offset") || has_key("length"))) {

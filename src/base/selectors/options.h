@@ -41,15 +41,15 @@ struct GroupOptions {
   Duration timeout = std::chrono::seconds(5);
   Quorum quorum;
   uint64_t max_bytes = uint64_t{64} << 20;
-  ByteRange range;    // `offset`, `length` and `tail`.
+  ByteRange range;  // `offset`, `length` and `tail`.
+  bool has_offset = false;
   std::string where;  // Empty selects every member.
   // Not an option: the part of the open's `timeout` that the kernel's lookups of the path have used.
   Duration lookup_duration{};
   bool is_read_at_open = false;                // Not an option: the open has kReadAtOpenFlag.
   SurveyKind survey_kind = SurveyKind::kNone;  // Not an option: from the flags of the open.
   bool has_many_open_files = false;            // Not an option: the client of the open has.
-  bool will_apply_open_flags =
-      false;  // Not an option: O_CREAT or O_TRUNC takes further trips within the open.
+  bool will_apply_open_flags = false;  // Not an option: the flags take further round trips within the open.
 
   // Always leaves the open a third of `timeout`.
   void add_lookup_duration(Duration duration) {

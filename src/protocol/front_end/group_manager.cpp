@@ -36,7 +36,7 @@ bool is_pinned_by_member(const Path& path, std::span<const std::string> relative
 }
 
 bool is_part_of_open(WriteMode mode) {
-  return mode == WriteMode::kOpen || mode == WriteMode::kOpenExclusively || mode == WriteMode::kRefuse;
+  return mode == WriteMode::kOpen || mode == WriteMode::kOpenExclusively || mode == WriteMode::kCheckAccess;
 }
 
 // The event loop expands one selector at a time, and frees it at once, so nothing stays reserved.
@@ -62,18 +62,11 @@ uint64_t count_request_bytes(const Path& path) {
   return byte_count;
 }
 
-FileContent select_largest_size(Collector& collector, bool is_complete) {
-  uint64_t size = 0;
-  uint64_t min_size = is_complete ? UINT64_MAX : 0;
-  for (const auto& content : collector.get_contents()) {
-    const uint64_t member_size = parse_leading_number(content.bytes.view);
-    size = std::max(size, member_size);
-    min_size = std::min(min_size, member_size);
-  }
-  FileContent result{make_bytes(fmt::format("{} {}", size, std::min(size, min_size)))};
-  if (!is_complete || collector.get_contents().size() != 1)
-    result.failure = Error{is_complete ? ESPIPE : EHOSTUNREACH, "the members have no common size"};
-  return result;
+FileContent select_earliest_time(Collector& collector, bool is_complete) {
+  uint64_t time = is_complete ? UINT64_MAX : 0;
+  for (const auto& content : collector.get_contents())
+    time = std::min(time, parse_leading_number(content.bytes.view));
+  return {make_bytes(std::to_string(time))};
 }
 
 // Returns what makes the content of a single file partial.
@@ -87,8 +80,8 @@ std::optional<Error> find_failure(const Accounting& accounting) {
 // Covers every option, and `values`.
 template <typename... Values>
 Digest compute_sharing_key(const Path& path, const Values&... values) {
-  const auto& [filter, format, timeout, quorum, max_bytes, range, where, lookup_duration, is_read_at_open,
-               survey_kind, has_many_open_files, will_apply_open_flags] = path.options;
+  const auto& [filter, format, timeout, quorum, max_bytes, range, has_offset, where, lookup_duration,
+               is_read_at_open, survey_kind, has_many_open_files, will_apply_open_flags] = path.options;
   std::string key;
   ByteWriter(key).write(format_components(path), filter, format, timeout, quorum.member_count, quorum.percent,
                         max_bytes, range, where, is_read_at_open, survey_kind, values...);
@@ -516,7 +509,7 @@ void GroupManager::read_file(GroupHandle handle, const ByteRange& range, Callbac
     const std::vector<ErrorRecord>& errors = accounting.get_errors();
     if (!errors.empty() && accounting.get_members(Outcome::kOk).empty())
       return on_done(tl::unexpected(errors.back().error));
-    if (range.is_size) return on_done(select_largest_size(collector, errors.empty()));
+    if (range.is_time) return on_done(select_earliest_time(collector, accounting.is_complete()));
     if (collector.get_contents().size() != 1)
       return on_done(make_error(EISDIR, "the path names several files"));
     const Bytes& bytes = collector.get_contents().front().bytes;

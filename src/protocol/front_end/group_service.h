@@ -37,7 +37,7 @@ struct Report {
   std::optional<Error> member_error;  // The first member's error, if any member is not `ok`.
   ChunkedContent content;
   Undecided undecided;  // By the open.
-  bool has_ok_member = true;
+  uint64_t ok_count = 0;
 
   bool is_complete() const { return !member_error && undecided.empty(); }
 };
@@ -119,7 +119,8 @@ class GroupService {
   // Makes each waiting write of `handle` fail for all members, because its client no longer awaits it.
   virtual void cancel_writes(GroupHandle handle) = 0;
   virtual Duration get_timeout(GroupHandle handle) = 0;
-  // Deducts `duration`, for which its client has already waited, from the timeout of the next write.
+  // Deducts `duration`, for which its client has already waited, from the timeout of the next write. A
+  // negative one extends that timeout.
   virtual void set_write_wait(GroupHandle handle, Duration duration) = 0;
   // Operations already issued still run.
   virtual void close_group(GroupHandle handle) = 0;
@@ -132,8 +133,8 @@ class GroupService {
   virtual std::string format_nodes(GroupHandle handle, const NameSet& members) = 0;
 
   virtual void read_group(GroupHandle handle, Callback<Report> on_done) = 0;
-  // Returns the unfiltered bytes of a group's only member, or that member's error. With `range.is_size`,
-  // returns "MAX MIN" of the sizes of any number of members, and a `failure` unless all have one size.
+  // Returns the unfiltered bytes of a group's only member, or that member's error. With `range.is_time`,
+  // returns the earliest time of any number of members, or 0 unless all have answered.
   virtual void read_file(GroupHandle handle, const ByteRange& range, Callback<FileContent> on_done) = 0;
   // An error, such as a bad `ctl` command or an oversized write, means that nothing was sent.
   virtual void write_group(GroupHandle handle, WriteRequest request, Callback<Report> on_done) = 0;

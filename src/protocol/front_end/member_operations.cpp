@@ -266,17 +266,11 @@ void start_write(Coordinator& coordinator, const std::shared_ptr<const Membershi
                  WriteOperation operation, const Deadlines& deadlines, WriteHandler on_done) {
   const uint64_t number = coordinator.begin_operation();
   const WriteRequest& request = operation.request;
-  const bool follows_effect =
-      request.is_continuation && (request.mode == WriteMode::kAtOffset || request.mode == WriteMode::kAppend);
-  // No truncation reaches a node that missed the open of a named group's files, so it has no source to
-  // refuse.
-  RangeSet unpinned_nodes;
-  for (const auto& [node, selection] : membership->selections) {
-    if (!request.refused_files.empty() && selection == encode_value(RangeSet())) unpinned_nodes.insert(node);
-  }
-  auto finish_write = [&coordinator, membership, number, deadlines, unpinned_nodes, follows_effect,
-                       on_done = std::move(on_done)](Coverage coverage) {
-    coverage.covered |= unpinned_nodes;
+  const bool follows_effect = request.is_continuation &&
+                              (request.mode == WriteMode::kAtOffset || request.mode == WriteMode::kAppend ||
+                               (request.mode == WriteMode::kDiscard && !request.may_stage));
+  auto finish_write = [&coordinator, membership, number, deadlines, follows_effect,
+                       on_done = std::move(on_done)](const Coverage& coverage) {
     // Invariant: the write leaves the pending set before its caller learns the outcome. Every later request
     // then makes a node refuse a delayed copy of it.
     coordinator.end_operation(number);
@@ -292,7 +286,7 @@ void start_write(Coordinator& coordinator, const std::shared_ptr<const Membershi
   };
   coordinator.start_exchange({.operation_number = number,
                               .body = std::move(operation),
-                              .targets = membership->nodes - unpinned_nodes,
+                              .targets = membership->nodes,
                               .arguments = membership->selections,
                               .deadlines = deadlines,
                               .on_done = std::move(finish_write)});

@@ -90,7 +90,7 @@ Report make_report(uint64_t operation, const Accounting& accounting, ChunkedCont
   Report report{.operation = operation,
                 .content = std::move(content),
                 .undecided = accounting.get_membership().undecided,
-                .has_ok_member = !accounting.get_members(Outcome::kOk).empty()};
+                .ok_count = accounting.get_members(Outcome::kOk).size()};
   if (!accounting.get_errors().empty()) report.member_error = accounting.get_errors().front().error;
   return report;
 }

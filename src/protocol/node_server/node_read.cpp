@@ -134,7 +134,8 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
 
   Result<Bytes> read_member(size_t index, SuspendedReads& reads, size_t call_index, Entry& file,
                             Blocking blocking) {
-    if (range_.is_size && !file.get_size()) return make_error(ENODATA, "a generated file has no size");
+    if (range_.is_time && !file.get_size())
+      return make_error(ENODATA, "a generated file has no modification time");
     return file.get_size() ? read_real_file(index, file, blocking)
                            : reads.read_file(call_index, file, range_, blocking, needs_function_ids_);
   }

@@ -20,8 +20,7 @@ class FailedFile final : public Entry {
   Result<Bytes> read(const ByteRange& /*range*/, Blocking /*blocking*/) override {
     return tl::unexpected(error_);
   }
-  Status write(const WriteRequest& request, Blocking /*blocking*/) override {
-    if (request.mode == WriteMode::kRefuse) return {};  // No truncation can reach this file.
+  Status write(const WriteRequest& /*request*/, Blocking /*blocking*/) override {
     return tl::unexpected(error_);
   }
 

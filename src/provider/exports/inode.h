@@ -43,6 +43,7 @@ class Inode {
   const struct stat& get_status() const { return status_; }
   Result<struct stat> read_status(Blocking blocking) const;
   bool is_local() const { return mount_kind_ == MountKind::kLocal; }
+  bool is_on_fuse() const { return mount_kind_ == MountKind::kFuse; }
   bool is_shared() const { return may_be_shared(mount_kind_); }
   FileVersion make_version(const struct stat& status) const;
   // Returns ESTALE if open_file would open another file, as it does on a FUSE file system that works with

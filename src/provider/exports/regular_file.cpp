@@ -80,9 +80,10 @@ class RegularFile final : public ExportedEntry {
 
   Result<Bytes> read(const ByteRange& range, Blocking blocking) override {
     if (!file_.get_inode()) return make_not_found_error(get_lookup().name);
-    if (range.is_version || range.is_size) {
-      return file_.get_inode()->read_status(blocking).map([&](const struct stat& status) {
-        return make_bytes(range.is_size ? std::to_string(status.st_size)
+    if (range.is_version || range.is_time) {
+      return file_.get_inode()->read_status(blocking).map([&](struct stat status) {
+        if (writer_) status.st_size = static_cast<off_t>(writer_->predict_size(status.st_size));
+        return make_bytes(range.is_time ? std::to_string(count_nanoseconds(status.st_mtim))
                                         : encode_value(file_.get_inode()->make_version(status)));
       });
     }
@@ -90,18 +91,16 @@ class RegularFile final : public ExportedEntry {
   }
 
   Status read_parts(const ByteRange& range, Blocking blocking, const PartVisitor& visit) override {
-    if (range.is_version || range.is_size) return visit_whole_content(read(range, blocking), visit);
+    if (range.is_version || range.is_time) return visit_whole_content(read(range, blocking), visit);
     if (!file_.get_inode()) return make_not_found_error(get_lookup().name);
     return use_reader(range, blocking,
                       [&](FileReader& reader) { return visit_parts(reader, range, blocking, visit); });
   }
 
   Status write(const WriteRequest& request, Blocking blocking) override {
-    const bool has_effect = request.mode != WriteMode::kSync && request.mode != WriteMode::kRefuse &&
-                            request.mode != WriteMode::kTestLock;
-    if (has_effect && !get_lookup().is_writable) return make_read_only_error();
+    if (request.mode != WriteMode::kSync && !get_lookup().is_writable) return make_read_only_error();
     if (blocking == Blocking::kForbidden) return make_would_block_error();
-    if (!writer_) writer_ = std::make_unique<FileWriter>(get_lookup(), file_);
+    if (!writer_) writer_ = std::make_unique<FileWriter>(get_lookup(), file_, get_ordering_key());
     return writer_->apply_request(request);
   }
 
@@ -110,6 +109,11 @@ class RegularFile final : public ExportedEntry {
   template <typename Function>
   auto use_reader(const ByteRange& range, Blocking blocking, const Function& read_content)
       -> std::invoke_result_t<Function, FileReader&> {
+    // An open reads its own writes.
+    if (writer_ && writer_->has_staged_writes()) {
+      if (blocking == Blocking::kForbidden) return make_would_block_error();
+      if (Status status = writer_->commit_writes(); !status) return forward_error(status);
+    }
     if (pseudo_file_reader_ && blocking == Blocking::kForbidden) return make_would_block_error();
     if (pseudo_file_reader_ && range.offset > 0) return read_content(*pseudo_file_reader_);
     Result<FileReader> reader = FileReader::open_inode(*file_.get_inode(), blocking);

@@ -59,8 +59,9 @@ class UploadedFile final : public ExportedEntry {
     std::string_view data = request.data;
     if (Status status = offset == 0 ? start_upload(data) : Status(); !status) return status;
     if (!staged_ || data.size() > remaining_size_)
-      return make_error(!staged_ && request.is_continuation ? EINPROGRESS : EFBIG,
-                        "the upload is longer than its SIZE");
+      return make_error(
+          !staged_ && (request.is_continuation || request.needs_earlier_requests) ? EINPROGRESS : EFBIG,
+          "the upload is longer than its SIZE");
     remaining_size_ -= data.size();
     Status status = staged_->append_data(data);
     if (!status || remaining_size_ > 0) return status;

@@ -35,11 +35,12 @@ void guard_cache(MountState& state, Inode& inode, int flags) {
 // The kernel passes a reply that an invalidation has overtaken to the caller, and does not store it.
 void keep_nominal_size(MountState& state, const Inode& inode) {
   if (is_generated_file(inode.status) ||
-      (inode.cache_access == CacheAccess::kGuarded && inode.open_count > 0))
+      ((inode.cache_access == CacheAccess::kGuarded || inode.has_end_marker) && inode.open_count > 0))
     fuse_lowlevel_notify_inval_inode(state.session, inode.id, -1, 0);
 }
 
 void end_guard(Inode& inode) {
+  inode.has_end_marker = false;
   if (inode.cache_access == CacheAccess::kGuarded) inode.cache_access = CacheAccess::kAllowed;
 }
 

@@ -63,13 +63,10 @@ void start_open(fuse_req_t request, const std::string& path, const InodePointer&
   MountState& state = get_state(request);
   const Duration lookup_duration =
       state.walk_timer.take_duration(fuse_req_ctx(request)->pid, path, Clock::now());
-  if (!is_opened_for_writing(flags) || state.file_system.predict_attributes(path))
-    return open_path(request, path, inode, {flags, permissions}, lookup_duration, std::move(reply));
-  choose_open_settings(request, path, {flags, permissions},
-                       [=, reply = std::move(reply), start = Clock::now()](const OpenSettings& settings) {
-                         open_path(request, path, inode, settings, lookup_duration + (Clock::now() - start),
-                                   reply);
-                       });
+  // The kernel drops O_CREAT if the lookup found the file, though other members of a group may lack it.
+  const bool should_create = is_opened_for_writing(flags) && (flags & (O_TRUNC | O_APPEND)) != 0;
+  open_path(request, path, inode, {flags | (should_create ? O_CREAT : 0), permissions}, lookup_duration,
+            std::move(reply));
 }
 
 void open_file(fuse_req_t request, const InodePointer& inode, fuse_file_info* info) {
@@ -78,6 +75,9 @@ void open_file(fuse_req_t request, const InodePointer& inode, fuse_file_info* in
   const auto reply = [&state, request, inode, flags](OpenFilePointer file) {
     fuse_file_info opened = add_file(request, inode, flags, std::move(file));
     guard_cache(state, *inode, flags);
+    inode->has_end_marker = false;
+    // The kernel resets the size after O_TRUNC.
+    if ((flags & O_TRUNC) == 0) mark_end_of_file(state, state.files.at(opened.fh));
     opened.keep_cache = inode->cache_access == CacheAccess::kGuarded;
     if (fuse_reply_open(request, &opened) != 0) remove_file(state, opened.fh);
   };
@@ -110,18 +110,13 @@ void read_range(fuse_req_t request, uint64_t key, size_t size, off_t offset) {
     if (offset != 0 && handle.is_content_lost) return reply_status(request, make_lost_content_error(offset));
     handle.is_content_lost = offset == 0;
   }
-  const auto reply = [&state, request, offset, key, is_report](const ChunkedContent& content) {
+  const auto reply = [&state, request, key](const ChunkedContent& content) {
     FileHandle& handle = state.files.at(key);
     handle.is_content_lost = false;
-    handle.write.has_unread_report = false;
     // Partial content ends with its cause instead of an end of file.
     const std::optional<Error> failure = handle.file->get_read_failure();
     handle.has_reported_failure = failure && content.size() == 0;
     if (failure && handle.has_reported_failure) return reply_status(request, tl::unexpected(*failure));
-    const bool uses_offsets = handle.file->has_group_size() ||
-                              (is_report && !state.file_system.predict_attributes(handle.inode->path));
-    if (uses_offsets && content.size() > 0)
-      return reply_writer_read(request, key, offset, content, is_report);
     state.read_replies.send_reply(request, content);
   };
   file->read(offset, size, make_callback<ChunkedContent>(request, OnInterrupt::kFail, reply));
@@ -139,7 +134,7 @@ void release_file(fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info) {
   MountState& state = get_state(request);
   const FileHandle& handle = state.files.at(info->fh);
   handle.file->abandon_reads();
-  handle.file->finish([](const Status&) {});
+  state.file_system.finish_closed_file(handle.inode->path, handle.file);
   remove_file(state, info->fh);
   fuse_reply_err(request, 0);
 }

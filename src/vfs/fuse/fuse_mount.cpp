@@ -22,6 +22,9 @@ constexpr unsigned kSmallReadBytes = 128U << 10;
 void negotiate_features(void* state, fuse_conn_info* connection) {
   connection->max_read = static_cast<fuse::MountState*>(state)->max_read_bytes;
   connection->max_write = kMaxTransferBytes;
+  // Before Linux 4.20, a request has at most 32 pages.
+  static_cast<fuse::MountState*>(state)->max_write_bytes =
+      std::min(kMaxTransferBytes, (connection->proto_minor >= 28 ? 256U : 32U) * getpagesize());
   connection->want =
       connection->capable &
       (FUSE_CAP_ATOMIC_O_TRUNC | FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO | FUSE_CAP_PARALLEL_DIROPS |

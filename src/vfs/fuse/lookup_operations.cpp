@@ -64,9 +64,8 @@ void read_link(fuse_req_t request, const InodePointer& inode) {
 void stat_open_file(fuse_req_t request, const InodePointer& inode, bool is_seek) {
   MountState& state = get_state(request);
   // Each open has its own inode, and fstat passes no handle.
-  const uint64_t key = find_latest_handle(state, inode);
-  FileHandle& handle = state.files.at(key);
-  if (handle.file->has_group_size()) return reply_group_size(request, key, is_seek);
+  const FileHandle& handle = state.files.at(find_latest_handle(state, inode));
+  if (reply_writer_size(request, handle, is_seek)) return;
   const bool is_generated = is_generated_file(inode->status);
   // As in /proc, a reader cannot seek to an end that is unknown.
   if (is_seek && !is_opened_for_writing(handle.flags) &&
@@ -74,7 +73,6 @@ void stat_open_file(fuse_req_t request, const InodePointer& inode, bool is_seek)
     return reply_status(request, make_error(EINVAL, ""));
   if (is_generated)
     return is_seek ? reply_seek_attributes(request, *inode, 0) : reply_attributes(request, *inode);
-  handle.write.position.record_size(0, /*is_uniform=*/true);
   const Callback<void> reply = make_callback<void>(request, OnInterrupt::kContinue, [=] {
     if (is_seek) end_guard(*inode);
     reply_attributes(request, *inode);
@@ -97,10 +95,8 @@ void get_attributes(fuse_req_t request, const InodePointer& inode, fuse_file_inf
   // An open directory outlasts its removal. If its lookup asks the nodes, a stat of its path fails there.
   const bool outlasts_removal = is_open && !state.file_system.predict_attributes(inode->path);
   const Callback<void> reply =
-      make_callback<void>(request, is_open ? OnInterrupt::kContinue : OnInterrupt::kFail, [request, inode] {
-        record_found_group(request, *inode);
-        reply_attributes(request, *inode);
-      });
+      make_callback<void>(request, is_open ? OnInterrupt::kContinue : OnInterrupt::kFail,
+                          [request, inode] { reply_path_attributes(request, inode); });
   state.file_system.stat_path(get_lookup_path(inode->path), [=](Result<FileStatus> status) {
     // After ESTALE, the kernel looks the path up again.
     if (status && status->attributes.type != inode->status.attributes.type) status = make_error(ESTALE, "");
@@ -113,8 +109,7 @@ void get_attributes(fuse_req_t request, const InodePointer& inode, fuse_file_inf
 void check_access(fuse_req_t request, const InodePointer& inode, int mask) {
   MountState& state = get_state(request);
   if (is_directory(inode->status)) inode->retention = Retention::kEntered;  // chdir sends this request.
-  const auto reply = [request, inode, mask](const FileStatus& status) {
-    record_found_group(request, *inode);
+  const auto reply = [request, mask](const FileStatus& status) {
     const int allowed = R_OK | (status.attributes.is_writable ? W_OK : 0) | (is_directory(status) ? X_OK : 0);
     fuse_reply_err(request, (mask & ~allowed) == 0 ? 0 : EACCES);
   };

@@ -1,14 +1,10 @@
 // What the handlers of FUSE requests share.
 #pragma once
 
-#include <deque>
-
 #include "vfs/fuse/inode_table.h"
 #include "vfs/fuse/interrupt_monitor.h"
 #include "vfs/fuse/read_replies.h"
-#include "vfs/fuse/timed_jobs.h"
 #include "vfs/fuse/walk_timer.h"
-#include "vfs/fuse/write_state.h"
 #include "vfs/namespace/file_system.h"
 
 namespace tgfs::fuse {
@@ -16,8 +12,7 @@ namespace tgfs::fuse {
 struct FileHandle {
   OpenFilePointer file;
   InodePointer inode;
-  pid_t thread = 0;  // That opened it.
-  WriteState write;
+  pid_t thread = 0;                   // That opened it.
   int flags = 0;                      // Those of the open.
   bool is_content_lost = false;       // The latest read at offset 0 has not been answered with its content.
   bool has_reported_failure = false;  // Of the latest content.
@@ -34,20 +29,17 @@ struct MountState : std::enable_shared_from_this<MountState> {
       : file_system(served_file_system),
         inodes(served_file_system.get_budget()),
         interrupts(loop),
-        read_replies(loop),
-        jobs(loop) {}
+        read_replies(loop) {}
 
   FileSystem& file_system;
   fuse_session* session = nullptr;
   unsigned max_read_bytes = 0;
+  unsigned max_write_bytes = 0;  // Of one request.
   InodeTable inodes;
   InterruptMonitor interrupts;
   ReadReplies read_replies;
-  TimedJobs jobs;
   // The reads that await the state of their guard page. See cache_guard.h.
   absl::flat_hash_map<fuse_req_t, std::function<void(bool)>> guard_checks;
-  // The latest threads that were told that a group of real files exists, each with the path's serial number.
-  std::deque<std::pair<pid_t, ino_t>> found_groups;
   WalkTimer walk_timer;
   absl::flat_hash_map<uint64_t, FileHandle> files;
   absl::flat_hash_map<pid_t, size_t> file_counts;  // By FileHandle::thread.

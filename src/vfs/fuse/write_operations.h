@@ -1,16 +1,21 @@
-// What the handlers of opens, reads and lookups need for files that are open for writing.
+// The attributes of real files that depend on how they are written.
 #pragma once
 
 #include "vfs/fuse/request.h"
 
 namespace tgfs::fuse {
 
-// Passes the settings with which a file that may be real is opened for writing.
-void choose_open_settings(fuse_req_t request, const std::string& path, const OpenSettings& settings,
-                          const std::function<void(const OpenSettings&)>& on_done);
-void record_found_group(fuse_req_t request, const Inode& inode);
-void reply_group_size(fuse_req_t request, uint64_t key, bool is_seek);
-void reply_writer_read(fuse_req_t request, uint64_t key, uint64_t offset, const ChunkedContent& content,
-                       bool is_report);
+// A write with RWF_APPEND arrives as one at the size of the kernel's inode, where others may have appended.
+// So if `handle` writes to real files without O_APPEND, this raises that size to an offset that means the end
+// of each file. O_TRUNC, ftruncate and SEEK_END restore the real size until the next write.
+void mark_end_of_file(MountState& state, const FileHandle& handle);
+
+// Replies to an fstat or SEEK_END of `handle` if it writes to a group of real files, and returns whether it
+// does.
+bool reply_writer_size(fuse_req_t request, const FileHandle& handle, bool is_seek);
+
+// Replies to a stat of `inode`, which is not open. A writable group has the time of its oldest member, so
+// that `cp -u` and make update it unless every member is newer.
+void reply_path_attributes(fuse_req_t request, const InodePointer& inode);
 
 }  // namespace tgfs::fuse

@@ -110,6 +110,8 @@ std::optional<Attributes> FileSystem::predict_attributes(std::string_view path) 
 }
 
 void FileSystem::stat_path(std::string_view path, Callback<FileStatus> on_done) {
+  if (auto* list = find_wait_list(path))
+    return list->push_back([=, this, text = std::string(path)] { stat_path(text, on_done); });
   if (const auto directory = find_partial_entry_directory(path)) {
     return open_partial_file(*directory, [on_done = std::move(on_done)](const Result<OpenFilePointer>& file) {
       on_done(file.map([](const OpenFilePointer& /*file*/) { return FileStatus{kReadOnlyFileAttributes}; }));
@@ -121,6 +123,8 @@ void FileSystem::stat_path(std::string_view path, Callback<FileStatus> on_done) 
 }
 
 void FileSystem::list_directory(std::string_view path, Callback<Listing> on_done) {
+  if (auto* list = find_wait_list(path))
+    return list->push_back([=, this, text = std::string(path)] { list_directory(text, on_done); });
   const Result<Route> route = route_path(path);
   if (!route) return on_done(forward_error(route));
   route->subtree->list_directory(
@@ -139,6 +143,8 @@ void FileSystem::list_directory(std::string_view path, Callback<Listing> on_done
 
 void FileSystem::open_file(std::string_view path, int flags, Callback<OpenFilePointer> on_done,
                            const OpenCaller& caller) {
+  if (auto* list = find_wait_list(path))
+    return list->push_back([=, this, text = std::string(path)] { open_file(text, flags, on_done, caller); });
   const ClientId client_id = caller.pid > 0 ? std::max(getsid(caller.pid), 0) : 0;
   on_done = [client_id, excerpt = std::string(path.substr(0, kMaxLoggedPathBytes)),
              report = std::move(on_done)](Result<OpenFilePointer> file) {
@@ -162,7 +168,6 @@ void FileSystem::open_file(std::string_view path, int flags, Callback<OpenFilePo
   // The nodes keep at least half of the timeout.
   route->path.options.add_lookup_duration(caller.lookup_duration);
   route->path.options.will_apply_open_flags = caller.will_apply_open_flags && is_opened_for_writing(flags) &&
-                                              (flags & (O_CREAT | O_TRUNC)) != 0 &&
                                               !route->subtree->predict_attributes(route->path);
   route->path.options.has_many_open_files = caller.open_file_count >= kMaxReserveFileCount;
   if (route->path.options.has_many_open_files) {
@@ -178,6 +183,38 @@ void FileSystem::open_file(std::string_view path, int flags, Callback<OpenFilePo
     route->path.options.survey_kind =
         (flags & kSurveyStatesFlag) != 0 ? SurveyKind::kJobsAndStates : SurveyKind::kJobs;
   route->subtree->open_file(route->path, flags, pass_reservation(route->memory, std::move(on_done)));
+}
+
+void FileSystem::finish_closed_file(std::string_view path, const OpenFilePointer& file) {
+  if (!file->has_unfinished_input()) return file->finish([](const Status& /*status*/) {});
+  const auto position = closed_files_.insert(closed_files_.end(), {std::string(path)});
+  file->finish([this, position, context = std::weak_ptr(context_), file](const Status& status) {
+    if (context.expired()) return;
+    if (!status)
+      log_event("the last close of {:.{}} failed: {}", position->path, kMaxLoggedPathBytes,
+                status.error().message);
+    const auto operations = std::move(position->waiting_operations);
+    closed_files_.erase(position);
+    for (const auto& operation : operations) operation();
+  });
+}
+
+// A selection affects the paths in its group. A real file has many paths, which end with its name or a
+// selector.
+std::vector<std::function<void()>>* FileSystem::find_wait_list(std::string_view path) {
+  const auto get_name = [](std::string_view text) { return text.substr(text.rfind('/') + 1); };
+  for (ClosedFile& closed : closed_files_) {
+    const std::string_view name = get_name(closed.path);
+    const std::string_view directory =
+        std::string_view(closed.path).substr(1, closed.path.size() - name.size() - 1);
+    const bool is_selection = directory.starts_with("groups/") && std::ranges::count(directory, '/') == 2;
+    const bool may_be_alias =
+        name == get_name(path) || name.starts_with('@') || get_name(path).starts_with('@');
+    if (is_selection ? (std::string(path.substr(path.starts_with('/') ? 1 : 0)) + '/').starts_with(directory)
+                     : may_be_alias && !predict_attributes(path))
+      return &closed.waiting_operations;
+  }
+  return nullptr;
 }
 
 void FileSystem::guess_jobs(Callback<Listing> on_done) { context_->service.guess_jobs(std::move(on_done)); }

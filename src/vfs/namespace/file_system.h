@@ -2,6 +2,7 @@
 // class.
 #pragma once
 
+#include <list>
 #include <memory>
 #include <string_view>
 
@@ -39,6 +40,9 @@ class FileSystem {
   // `flags` are those of open(2).
   void open_file(std::string_view path, int flags, Callback<OpenFilePointer> on_done,
                  const OpenCaller& caller = {});
+  // Calls OpenFile::finish after the last close of `file` has returned. Until that has ended, the operations
+  // on paths that it may affect wait.
+  void finish_closed_file(std::string_view path, const OpenFilePointer& file);
   // See GroupService.
   void guess_jobs(Callback<Listing> on_done);
   const std::shared_ptr<MemoryBudget>& get_budget() const;
@@ -47,10 +51,18 @@ class FileSystem {
 
  private:
   struct Route;
+  struct ClosedFile {
+    std::string path;
+    std::vector<std::function<void()>> waiting_operations;
+  };
+
+  // Returns the list in which an operation on `path` must wait, or null.
+  std::vector<std::function<void()>>* find_wait_list(std::string_view path);
   void open_partial_file(std::string_view directory, Callback<OpenFilePointer> on_done);
   Result<Route> route_path(std::string_view text);
 
   std::shared_ptr<FileContext> context_;
+  std::list<ClosedFile> closed_files_;
   std::unique_ptr<Subtree> root_;
   std::unique_ptr<Subtree> distributed_;
   std::unique_ptr<GroupsSubtree> groups_;

@@ -1,32 +1,13 @@
 #include "vfs/namespace/member_file.h"
 
-#include <unistd.h>
-
-#include <ctime>
-
 #include "base/common/event_log.h"
 #include "base/common/parsing.h"
 #include "vfs/namespace/generated_file.h"
+#include "vfs/namespace/mount_writer.h"
 #include "vfs/namespace/read_ahead.h"
 
 namespace tgfs {
 namespace {
-
-// Returns a time within the next months, in seconds, which every file system can store.
-uint64_t generate_creation_token() {
-  uint32_t random_number = 0;
-  if (getentropy(&random_number, sizeof random_number) != 0) return 0;
-  return std::time(nullptr) + (1 << 16) + random_number % (1 << 24);
-}
-
-// A caller would repeat a call that fails with EINTR, which here means an unknown outcome.
-tl::unexpected<Error> get_member_error(const Report& report) {
-  const int code =
-      report.member_error && report.member_error->code != EINTR ? report.member_error->code : EIO;
-  return make_error(code, "{}; see results/{}",
-                    report.member_error ? report.member_error->message : format_undecided(report.undecided),
-                    report.operation);
-}
 
 class MemberFile final : public GeneratedFile {
  public:
@@ -39,7 +20,10 @@ class MemberFile final : public GeneratedFile {
   void read(uint64_t offset, uint64_t size, Callback<ChunkedContent> on_done) override {
     if (size == 0) return on_done(ChunkedContent());
     group_.get_read_aheads().release_expired_buffers();
-    if (!unsent_part_status_) return on_done(forward_error(unsent_part_status_));
+    if (mount_writer_ && traits_.is_group) {
+      return mount_writer_->refuse_call("a descriptor that writes to a group of exported files cannot read",
+                                        [on_done](const Status& status) { on_done(forward_error(status)); });
+    }
     if (report_cursor_) return on_done(read_report(offset, size));
     if (!is_single_real_file()) return GeneratedFile::read(offset, size, std::move(on_done));
     if (is_truncation_pending_) return on_done(ChunkedContent());
@@ -50,51 +34,37 @@ class MemberFile final : public GeneratedFile {
   }
 
   void write(uint64_t offset, std::string_view data, Callback<void> on_done) override {
-    write_from_source(offset, data, {}, std::move(on_done));
-  }
-
-  void write_from_source(uint64_t offset, std::string_view data, const WriteSource& source,
-                         Callback<void> on_done) override {
     on_done = [report = std::move(on_done)](const Status& status) {
       if (!status) log_event("a write was refused or failed: {}", status.error().message);
       report(status);
     };
     if (const Status status = prepare_write(data.size()); !status) return on_done(status);
-    if (offset < traits_.min_write_offset && may_be_real() && !has_real_file_flag(O_APPEND) &&
-        !data.empty()) {
+    const uint64_t min_offset =
+        (traits_.flags & O_ACCMODE) == O_WRONLY ? traits_.write_offset.value_or(0) : 0;
+    if (offset < min_offset && may_be_real() && !has_real_file_flag(O_APPEND) && !data.empty()) {
       return on_done(make_error(EINVAL, "offset={} applies only to reads, and this write is at offset {}",
-                                traits_.min_write_offset, offset));
+                                min_offset, offset));
     }
     group_.get_read_aheads().release_expired_buffers();
-    WriteSource rest = may_be_real() ? source : WriteSource();
-    rest.is_joined = (rest.size == 0 && data.size() <= kMaxSourceBytes) ||
-                     (has_real_file_flag(O_APPEND) && data.size() + rest.size <= get_max_joined_bytes());
-    auto memory = reserve_bytes(std::max(data.size(), std::min(rest.size, kMaxSourceBytes)));
+    auto memory = reserve_bytes(data.size());
     if (!memory) return on_done(forward_error(memory));
     const WriteMode mode = choose_write_mode(offset, data.size());
     if (mode == WriteMode::kReplace && has_real_file_flag(O_APPEND)) offset = 0;
     // An append lands at an unknown offset, so no later write is known to cover it.
     written_end_ = has_real_file_flag(O_APPEND) ? UINT64_MAX : std::max(written_end_, offset + data.size());
-    write_parts(mode, offset, make_bytes(std::string(data)), rest,
-                /*is_continuation=*/false, hold_reservation(std::move(*memory), std::move(on_done)));
+    write_parts(mode, offset, make_bytes(std::string(data)), /*start_time=*/std::nullopt,
+                hold_reservation(std::move(*memory), std::move(on_done)));
   }
 
   void apply_open_flags(const OpenSettings& settings, Callback<void> on_done) override {
-    is_in_place_ = true;
-    creation_permissions_ = settings.permissions;
-    if (!std::exchange(needs_write_at_close_, false)) return on_done({});
-    if ((settings.flags & O_EXCL) != 0) return create_exclusively(on_done);
-    if (!is_truncation_pending_) return send_open_request(make_request(WriteMode::kOpen, 0), on_done);
-    check_truncation(settings.source_files, [this, on_done = std::move(on_done)](const Status& status) {
-      status ? send_open_request(make_request(WriteMode::kOpen, 0), on_done) : on_done(status);
-    });
+    is_on_mount_ = true;
+    is_truncation_pending_ = needs_write_at_close_ = false;
+    if (!may_be_real() || traits_.is_followed || !is_opened_for_writing(traits_.flags)) return on_done({});
+    mount_writer_ = std::make_unique<MountWriter>(*this, group_, traits_);
+    mount_writer_->open_files(settings, on_done);
   }
 
-  void set_write_flags(int flags) override {
-    constexpr int kMask = O_APPEND | O_SYNC;
-    traits_.flags = (traits_.flags & ~kMask) | (flags & kMask);
-  }
-
+  MountWriter* find_mount_writer() override { return mount_writer_.get(); }
   void cancel_writes() override { is_canceled_ = true; }
 
   void sync(Callback<void> on_done) override {
@@ -107,40 +77,7 @@ class MemberFile final : public GeneratedFile {
     send_without_report({.mode = WriteMode::kSetTime,
                          .modification_seconds = time.tv_sec,
                          .modification_nanoseconds = time.tv_nsec},
-                        std::move(on_done));
-  }
-
-  void test_read_lock(uint64_t offset, uint64_t size, Callback<void> on_done) override {
-    if (!is_single_real_file()) return on_done({});
-    send_request({.mode = WriteMode::kTestLock, .offset = offset, .range_size = size},
-                 [on_done = std::move(on_done)](const Result<Report>& report) {
-                   if (!report) return on_done(forward_error(report));
-                   on_done(report->member_error ? tl::unexpected(*report->member_error) : Status());
-                 });
-  }
-
-  // Only the nodes know which members are real files.
-  void check_truncation(const std::vector<FileVersion>& source_files,
-                        const Callback<void>& on_done) override {
-    const Undecided undecided = group_.get_service().get_undecided(group_.get_handle());
-    const bool will_write_fail = (!undecided.empty() || traits_.pin_error) && !traits_.has_explicit_quorum;
-    const bool needs_write_access = traits_.is_group && !traits_.has_explicit_quorum;
-    if (!may_be_real() || (!will_write_fail && !needs_write_access && source_files.empty()))
-      return on_done({});
-    WriteRequest request{.mode = WriteMode::kRefuse};
-    if (!will_write_fail) {
-      request.refused_files = source_files;
-      request.needs_write_access = needs_write_access;
-    }
-    send_request(std::move(request), [this, will_write_fail, on_done](const Result<Report>& report) {
-      if (!report) return on_done(forward_error(report));
-      if (!report->member_error) return on_done({});
-      store_report(*report);
-      if (!will_write_fail) return on_done(get_member_error(*report));
-      on_done(
-          make_error(EHOSTUNREACH, "O_TRUNC of a partial group needs an explicit quorum; {}",
-                     traits_.pin_error ? traits_.pin_error->message : format_undecided(report->undecided)));
-    });
+                        on_done);
   }
 
   void read_version(Callback<FileVersion> on_done) override {
@@ -152,46 +89,29 @@ class MemberFile final : public GeneratedFile {
         });
   }
 
-  bool has_group_size() const override {
-    return traits_.is_group && may_be_real() && is_opened_for_writing(traits_.flags);
-  }
-
-  void read_group_size(Callback<GroupSize> on_done) override {
-    if (is_truncation_pending_ && !report_) return on_done(GroupSize{});
-    group_.get_service().read_file(group_.get_handle(), {.is_size = true},
-                                   [on_done = std::move(on_done)](const Result<FileContent>& content) {
-                                     on_done(content.map([](const FileContent& size) {
-                                       const std::string_view text = size.bytes.view;
-                                       return GroupSize{parse_leading_number(text), !size.failure,
-                                                        parse_leading_number(text.substr(text.find(' ') + 1)),
-                                                        !size.failure || size.failure->code == ESPIPE};
-                                     }));
-                                   });
-  }
-
-  void allocate_range(uint64_t offset, uint64_t size, Callback<void> on_done) override {
-    if (!may_be_real()) return GeneratedFile::allocate_range(offset, size, std::move(on_done));
-    if (const Status status = prepare_write(0); !status) return on_done(status);
-    WriteRequest request = make_request(WriteMode::kAllocate, offset);
-    request.range_size = size;
-    send_request(std::move(request), [this, on_done = std::move(on_done)](const Result<Report>& report) {
-      on_done(report ? record_report(*report) : forward_error(report));
-    });
+  void read_earliest_time(Callback<uint64_t> on_done) override {
+    group_.get_service().read_file(
+        group_.get_handle(), {.is_time = true},
+        [on_done = std::move(on_done)](const Result<FileContent>& content) {
+          on_done(content.map([](const FileContent& time) { return parse_leading_number(time.bytes.view); }));
+        });
   }
 
   void truncate(uint64_t size, Callback<void> on_done) override {
-    if (!may_be_real()) return on_done({});
-    if (const Status status = prepare_write(0); !status) return on_done(status);
-    write_parts(WriteMode::kResize, size, {}, {}, /*is_continuation=*/false, std::move(on_done));
+    if (mount_writer_) return mount_writer_->resize_files(size, std::move(on_done));
+    send_without_report({.mode = WriteMode::kResize, .offset = size}, on_done);
   }
 
-  void flush(Callback<void> on_done) override { on_done(open_status_); }
   // The close of a single generated file reports a failure that no read has delivered.
   bool needs_flush(int flags) const override {
-    return !open_status_ || (!is_opened_for_writing(flags) && !traits_.is_group && !is_single_real_file());
+    if (mount_writer_) return mount_writer_->needs_flush();
+    return !is_opened_for_writing(flags) && !traits_.is_group && !is_single_real_file();
   }
 
+  bool has_unfinished_input() const override { return mount_writer_ && mount_writer_->has_staged_writes(); }
+
   void finish(Callback<void> on_done) override {
+    if (mount_writer_) return mount_writer_->commit_writes(std::move(on_done));
     if (!needs_write_at_close_) return on_done({});
     write(0, {}, std::move(on_done));
   }
@@ -252,7 +172,7 @@ class MemberFile final : public GeneratedFile {
     if (offset == 0 && size == UINT64_MAX) report_cursor_ = 0;  // The start of tgfs_read_all.
     // A shell's `read` takes a block from the mount, and seeks back to the end of its line.
     const uint64_t last_end = last_report_range_.offset + last_report_range_.length;
-    if (is_in_place_ && *report_cursor_ > 0 && offset > last_report_range_.offset && offset < last_end)
+    if (is_on_mount_ && *report_cursor_ > 0 && offset > last_report_range_.offset && offset < last_end)
       *report_cursor_ -= last_end - offset;
     ChunkedContent slice = report_->content.get_range(*report_cursor_, size);
     last_report_range_ = {offset, slice.size()};
@@ -267,17 +187,14 @@ class MemberFile final : public GeneratedFile {
     needs_write_at_close_ = false;
     // Invariant: only a read of this descriptor ends the refusal. Buffered I/O libraries resend a failed
     // write, also at the close, and any client can read `results/` in between.
-    if (!unsent_part_status_) return unsent_part_status_;
     if (failure_) {
       return make_error(
           failure_->code, "write refused after a failed write (results/{}), until {}", report_->operation,
           is_single_real_file() ? "the file is opened again" : "this descriptor reads the report");
     }
     is_complete_ = true;
-    // Files that the open has already truncated take any size, because a refusal would leave them empty.
-    if (size > kMaxWriteBytes && !is_single_real_file() && !(is_in_place_ && may_be_real()))
+    if (size > kMaxWriteBytes && !is_single_real_file())
       return make_error(EFBIG, "a write takes at most {} bytes, got {}", kMaxWriteBytes, size);
-    open_status_ = {};
     return {};
   }
 
@@ -286,16 +203,16 @@ class MemberFile final : public GeneratedFile {
     const bool is_append = has_real_file_flag(O_APPEND);
     // Members that missed the first write can catch up only with one that covers all writes so far.
     const bool is_start = !report_ || (offset == 0 && size >= written_end_);
-    if (is_truncation_pending_ && !is_in_place_ && is_start) return WriteMode::kReplace;
+    if (is_truncation_pending_ && is_start) return WriteMode::kReplace;
     return is_append ? WriteMode::kAppend : WriteMode::kAtOffset;
   }
 
   WriteRequest make_request(WriteMode mode, uint64_t offset, std::string_view data = {}) const {
-    WriteRequest request{std::string(data), mode, offset, creation_permissions_};
+    WriteRequest request{std::string(data), mode, offset};
     request.should_truncate = is_truncation_pending_;  // A node applies it once.
     request.should_sync = has_real_file_flag(O_DSYNC);
-    request.needs_replacement = is_truncation_pending_ && !is_in_place_ &&
-                                (mode == WriteMode::kAtOffset || mode == WriteMode::kAppend);
+    request.needs_replacement =
+        is_truncation_pending_ && (mode == WriteMode::kAtOffset || mode == WriteMode::kAppend);
     return request;
   }
 
@@ -308,110 +225,52 @@ class MemberFile final : public GeneratedFile {
         });
   }
 
-  // A node holds the parts of an append and writes them within one timeout, for which 1 MiB/s must suffice.
-  uint64_t get_max_joined_bytes() const {
-    constexpr uint64_t kMaxMebibytes = 16;
-    const Duration timeout = group_.get_service().get_timeout(group_.get_handle());
-    return std::min<uint64_t>(timeout / std::chrono::seconds(1), kMaxMebibytes) << 20;
-  }
-
   // Sends `data` in operations of at most kMaxWriteBytes. A member that missed one fails the later ones, so
-  // the last report covers them all.
-  void write_parts(WriteMode mode, uint64_t offset, Bytes data, const WriteSource& source,
-                   bool is_continuation, Callback<void> on_done) {
+  // the last report covers them all. `start_time` is that of the first part, if this is a later one.
+  void write_parts(WriteMode mode, uint64_t offset, Bytes data, std::optional<TimePoint> start_time,
+                   Callback<void> on_done) {
     const std::string_view part = data.view.substr(0, kMaxWriteBytes);
     data.view.remove_prefix(part.size());
-    const bool is_staged_part = mode == WriteMode::kReplace && !data.view.empty();
-    WriteRequest request = make_request(is_staged_part ? WriteMode::kStage : mode, offset, part);
+    const bool is_last = data.view.empty();
+    WriteRequest request =
+        make_request(mode == WriteMode::kReplace && !is_last ? WriteMode::kStage : mode, offset, part);
     request.sequence_number = ++last_sequence_number_;
-    request.is_continuation = is_continuation;
-    // On the mount, `data` has at most kMaxSourceBytes.
-    if (source.is_joined || is_in_place_)
-      request.remaining_size = data.view.size() + (source.is_joined ? source.size : 0);
-    send_request(std::move(request), [this, mode, end = offset + part.size(), data, source, is_continuation,
+    request.is_continuation = start_time.has_value();
+    request.may_stage = !is_last;
+    // The last part of an append commits the others, which takes as long as they did.
+    if (mode == WriteMode::kAppend && is_last && start_time)
+      group_.get_service().set_write_wait(group_.get_handle(), 2 * (*start_time - Clock::now()));
+    send_request(std::move(request), [this, mode, end = offset + part.size(), data,
+                                      start_time = start_time.value_or(Clock::now()),
                                       on_done = std::move(on_done)](const Result<Report>& report) {
-      if (!report && is_continuation && is_in_place_)
-        return report_unsent_part(mode, end, report.error(), on_done);
       if (!report) return on_done(forward_error(report));
-      if (data.view.size() + source.size > 0 && report->has_ok_member) {
+      if (!data.view.empty() && report->ok_count > 0) {
         if (is_canceled_) return on_done(make_error(ECANCELED, "the client left before offset {}", end));
-        if (!data.view.empty())
-          return write_parts(mode, end, data, source, /*is_continuation=*/true, on_done);
-        return source.read_bytes([=, this, self = shared_from_this()](std::string bytes) {
-          const WriteSource rest{bytes.empty() ? 0 : source.size - bytes.size(), source.read_bytes,
-                                 source.is_joined};
-          write_parts(mode, end, make_bytes(std::move(bytes)), rest, /*is_continuation=*/true, on_done);
-        });
+        return write_parts(mode, end, data, start_time, on_done);
       }
       if (!report->member_error && mode != WriteMode::kStage) is_truncation_pending_ = false;
       on_done(record_report(*report));
     });
   }
 
-  // The error of a refusal would say that nothing has changed. An empty part after the missing one makes each
-  // member report whether it has the start of the write.
-  void report_unsent_part(WriteMode mode, uint64_t offset, const Error& error,
-                          const Callback<void>& on_done) {
-    WriteRequest request = make_request(mode, offset);
-    request.sequence_number = ++last_sequence_number_;
-    request.is_continuation = true;
-    send_request(std::move(request), [this, error, on_done](const Result<Report>& report) {
-      if (report && report->member_error) return on_done(record_report(*report));
-      unsent_part_status_ =
-          make_error(EIO, "members may have the start of a write, whose rest was refused: {}", error.message);
-      on_done(unsent_part_status_);
-    });
-  }
-
-  // Leaves the descriptor's report, which belongs to its latest write.
-  void send_without_report(WriteRequest request, Callback<void> on_done) {
+  // Follows a commit of the staged writes. Leaves the descriptor's report, which belongs to its latest write.
+  void send_without_report(const WriteRequest& request, const Callback<void>& on_done) {
     if (!may_be_real()) return on_done({});
-    send_request(std::move(request), [this, on_done = std::move(on_done)](const Result<Report>& report) {
-      if (!report) return on_done(forward_error(report));
-      if (report->is_complete()) return on_done({});
-      store_report(*report);
-      on_done(get_member_error(*report));
-    });
-  }
-
-  // Of the members that share a directory, one creates the file. The second request lets the others find its
-  // token, and the third removes that.
-  void create_exclusively(const Callback<void>& on_done) {
-    WriteRequest request = make_request(WriteMode::kOpenExclusively, 0);
-    if (!traits_.is_group) return send_open_request(request, on_done);
-    request.creation_token = generate_creation_token();
-    send_request(request, [this, request, on_done](const Result<Report>& report) {
-      if (!report) return on_done(forward_error(report));
-      const auto remove_token = [this, on_done](const Status& status) {
-        status ? send_open_request(make_request(WriteMode::kOpen, 0), on_done) : on_done(status);
-      };
-      if (report->member_error && report->member_error->code == EEXIST)
-        return send_open_request(request, remove_token);
-      remove_token(record_open_report(*report, /*is_exclusive=*/true));
-    });
-  }
-
-  void send_open_request(const WriteRequest& request, const Callback<void>& on_done) {
-    const bool is_exclusive = request.mode == WriteMode::kOpenExclusively;
-    send_request(request, [this, is_exclusive, on_done](const Result<Report>& report) {
-      on_done(report ? record_open_report(*report, is_exclusive) : forward_error(report));
-    });
+    const Callback<void> send = [this, request, on_done](const Status& commit_status) {
+      // A commit that an explicit quorum accepts can be partial.
+      if (!commit_status && !traits_.has_explicit_quorum) return on_done(commit_status);
+      send_request(request, [this, commit_status, on_done](const Result<Report>& report) {
+        if (!report) return on_done(forward_error(report));
+        if (report->is_complete()) return on_done(commit_status);
+        store_report(*report);
+        on_done(tl::unexpected(get_member_error(*report)));
+      });
+    };
+    mount_writer_ ? mount_writer_->commit_writes(send) : send({});
   }
 
   std::shared_ptr<StoredReport> store_report(const Report& report) {
     return group_.get_results().add_report(report.operation, report.content, get_client_id());
-  }
-
-  // The open of a group succeeds although some members failed: the others are empty by now, and only the
-  // caller's writes can fill them. The first write, or else the close, reports the failure.
-  Status record_open_report(const Report& report, bool is_exclusive) {
-    if (!report.member_error) is_truncation_pending_ = false;
-    if (report.is_complete()) return {};
-    store_report(report);
-    const int code = report.member_error ? report.member_error->code : EIO;
-    if (code == EEXIST || (!traits_.is_group && code != EINTR)) return tl::unexpected(*report.member_error);
-    open_status_ = make_error(EIO, "not every member was opened; see results/{}", report.operation);
-    return is_exclusive || !traits_.is_group ? open_status_ : Status();
   }
 
   Status record_report(const Report& report) {
@@ -433,19 +292,17 @@ class MemberFile final : public GeneratedFile {
 
   ScopedGroup group_;
   MemberFileTraits traits_;
+  std::unique_ptr<MountWriter> mount_writer_;
   ReadAhead read_ahead_;
   uint64_t read_ahead_write_count_ = 0;  // FileContext::ended_write_count before its fetch.
   uint64_t last_sequence_number_ = 0;
   uint64_t written_end_ = 0;  // The highest end offset of a write.
   bool is_canceled_ = false;
-  bool is_truncation_pending_;  // O_TRUNC, until every member has confirmed it.
+  bool is_truncation_pending_;  // O_TRUNC outside the mount, until every member has confirmed it.
   bool needs_write_at_close_;   // O_TRUNC or O_CREAT, which nothing has applied yet.
-  bool is_in_place_ = false;    // Otherwise O_TRUNC makes the first write replace each file atomically.
-  Status open_status_;          // A failure of apply_open_flags that no write has followed.
-  Status unsent_part_status_;   // Blocks further calls.
+  bool is_on_mount_ = false;
   bool is_complete_ = true;
   std::optional<Error> read_failure_;
-  uint32_t creation_permissions_ = kDefaultPermissions;
   std::shared_ptr<StoredReport> report_;   // Of the latest write that was sent.
   std::optional<Error> failure_;           // Of that write, until a read returns its report.
   std::optional<uint64_t> report_cursor_;  // Set until a read has returned the end of `report_`.
@@ -471,6 +328,16 @@ Status check_range_options(const Path& path, int flags) {
 
 }  // namespace
 
+// A caller would repeat a call that fails with EINTR, which here means an unknown outcome.
+Error get_member_error(const Report& report) {
+  const int code =
+      report.member_error && report.member_error->code != EINTR ? report.member_error->code : EIO;
+  return {code,
+          fmt::format("{}; see results/{}",
+                      report.member_error ? report.member_error->message : format_undecided(report.undecided),
+                      report.operation)};
+}
+
 OpenMode get_open_mode(const MemberFileTraits& traits) {
   if (!is_opened_for_writing(traits.flags)) return OpenMode::kRead;
   const bool can_create = (traits.flags & O_CREAT) != 0 && traits.may_create;
@@ -485,8 +352,10 @@ void resolve_file_traits(GroupService& service, const Path& path, int flags, boo
   if (traits.may_create && is_opened_for_writing(flags)) {
     if (const Status status = check_range_options(path, flags); !status)
       return on_done(forward_error(status));
-    if ((flags & O_ACCMODE) == O_WRONLY) traits.min_write_offset = path.options.range.offset;
+    if (path.options.has_offset) traits.write_offset = path.options.range.offset;
   }
+  traits.is_followed = !is_merged_path(path) && has_literal_component(path, 2, "follow");
+  traits.is_uploaded = !is_merged_path(path) && has_literal_component(path, 2, "upload");
   traits.has_explicit_quorum = path.options.quorum.is_explicit;
   if (is_group || kind != PathKind::kUnknown) return on_done(traits);
   service.stat_path(
@@ -495,8 +364,7 @@ void resolve_file_traits(GroupService& service, const Path& path, int flags, boo
           return on_done(make_shared_file_error(path, status->undecided));
         const bool is_new = !status && status.error().code == ENOENT && (traits.flags & O_CREAT) != 0;
         if (!status && !is_new) return on_done(forward_error(status));
-        const bool is_followed = !is_merged_path(path) && has_literal_component(path, 2, "follow");
-        const bool is_real = is_new ? !is_followed : status->size.has_value();
+        const bool is_real = is_new ? !traits.is_followed : status->size.has_value();
         traits.kind = is_real ? PathKind::kExported : PathKind::kGeneratedFile;
         // In a view, O_CREAT would give every node the file that one of them has.
         traits.may_create = is_new;

@@ -12,8 +12,10 @@ struct MemberFileTraits {
   PathKind kind = PathKind::kUnknown;
   bool may_create = true;  // False if O_CREAT must not add members.
   bool has_explicit_quorum = false;
-  uint64_t min_write_offset = 0;   // The option `offset` of a descriptor that cannot read.
-  std::optional<Error> pin_error;  // In a named group, why a member's file was not opened.
+  bool is_followed = false;              // The members are files of `follow/`.
+  bool is_uploaded = false;              // They are files of `upload/`, which stage their own content.
+  std::optional<uint64_t> write_offset;  // The option `offset`.
+  std::optional<Error> pin_error;        // In a named group, why a member's file was not opened.
 };
 
 OpenMode get_open_mode(const MemberFileTraits& traits);
@@ -22,6 +24,9 @@ OpenMode get_open_mode(const MemberFileTraits& traits);
 // a node, which knows whether the file is real.
 void resolve_file_traits(GroupService& service, const Path& path, int flags, bool is_group,
                          Callback<MemberFileTraits> on_done);
+
+// Returns the error of the first member that is not `ok` in the partial `report`.
+Error get_member_error(const Report& report);
 
 OpenFilePointer create_member_file(ScopedGroup group, MemberFileTraits traits);
 

@@ -12,7 +12,7 @@ class SelectFile final : public GeneratedFile {
 
   void write(uint64_t /*offset*/, std::string_view data, Callback<void> on_done) override {
     if (!status_) return on_done(status_);
-    // A string that grows holds its bytes twice, and so does `flush`.
+    // A string that grows holds its bytes twice, and so does `finish`.
     input_memory_.reset();
     status_ = reserve_bytes(2 * (input_.size() + data.size()), MemoryUse::kRead)
                   .map([this](SharedReservation memory) { input_memory_ = std::move(memory); });
@@ -23,14 +23,14 @@ class SelectFile final : public GeneratedFile {
     const bool is_continuation = !input_.empty();
     input_ += data;
     if (data.find('\n') == std::string_view::npos) return on_done({});
-    flush([this, self = shared_from_this(), is_continuation,
-           on_done = std::move(on_done)](const Status& status) {
+    finish([this, self = shared_from_this(), is_continuation,
+            on_done = std::move(on_done)](const Status& status) {
       if (is_continuation) status_ = status;
       on_done(status);
     });
   }
 
-  void flush(Callback<void> on_done) override {
+  void finish(Callback<void> on_done) override {
     const SharedReservation memory = std::move(input_memory_);
     const std::string input = std::exchange(input_, {});
     const std::string line(trim_text(input));

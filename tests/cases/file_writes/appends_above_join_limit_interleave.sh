@@ -1,8 +1,6 @@
 #!/bin/bash
-# Concurrent appends of 6 MiB through the mount, with the default timeout of 5 s, are each contiguous. With trigger=0 they
-# have 2 MiB.
+# Concurrent appends of 6 MiB through the mount are each contiguous. With trigger=0 they have 2 MiB.
 # user: root
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 mkdir export
@@ -14,7 +12,7 @@ record_size = int(sys.argv[1])
 def append_records(nodes):
     descriptor = os.open(f"mnt/nodes/{nodes}/files/data/log", os.O_WRONLY | os.O_APPEND)
     for _ in range(4): os.write(descriptor, bytes(record_size - 1) + b"\n")
-# The kernel serializes the appends of one inode, so each thread uses another path of the file.
+    os.close(descriptor)
 list(concurrent.futures.ThreadPoolExecutor().map(append_records, ["sim0", "@all"]))
 print(sum(len(record) == record_size for record in open("export/log", "rb")))
 END

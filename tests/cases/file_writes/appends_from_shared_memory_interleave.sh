@@ -1,7 +1,6 @@
 #!/bin/bash
 # Concurrent appends of 2 MiB from shared memory through the mount are each contiguous. With trigger=0 the memory is private.
 # user: root
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 mkdir export
@@ -14,7 +13,7 @@ record[-1:] = b"\n"
 def append_records(nodes):
     descriptor = os.open(f"mnt/nodes/{nodes}/files/data/log", os.O_WRONLY | os.O_APPEND)
     for _ in range(10): os.write(descriptor, record)
-# The kernel serializes the appends of one inode, so each thread uses another path of the file.
+    os.close(descriptor)
 list(concurrent.futures.ThreadPoolExecutor().map(append_records, ["sim0", "@all"]))
 print(sum(len(line) == len(record) for line in open("export/log", "rb")))
 END

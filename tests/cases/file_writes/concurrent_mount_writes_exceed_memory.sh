@@ -1,6 +1,6 @@
 #!/bin/bash
 # The front end stays below 256 MiB however many clients write to the mount at once. The copies of the requests that wait for
-# the inspection of their callers count against its budget. With trigger=0 there are 16 writers.
+# their turn count against its budget. With trigger=0 there are 16 writers.
 # user: root
 . "$CASE_COMMON"
 trigger=1
@@ -18,7 +18,7 @@ def write_file(descriptor):
             os.pwrite(descriptor, data, 0)
 
 for _ in range(barrier.parties):
-    descriptor = os.open("mnt/nodes/@all/files/data/file", os.O_WRONLY | os.O_CREAT)
+    descriptor = os.open("mnt/nodes/@all/files/data/file", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
     threading.Thread(target=write_file, args=(descriptor,)).start()
 END
 expect_status 0

@@ -2,7 +2,6 @@
 # `cp` to a group leaves each member with the old content or the new one, also if its disk fills. With trigger=0 the command
 # is `tgfs cp`.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0,1}

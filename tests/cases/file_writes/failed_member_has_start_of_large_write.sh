@@ -10,10 +10,11 @@ bindfs -f storage hosts/sim1 &
 server_pid=$!
 wait_until mountpoint -q hosts/sim1
 start_mounted_session --simulate 2 --export 'data=hosts/{node}:rw'
-exec 3<> mnt/nodes/@all/files/data/file
+touch hosts/sim{0,1}/file
+exec 3<> mnt/nodes/@all:offset=0/files/data/file
 kill -STOP "$server_pid"
 is_server_stopped() { ! grep -qv ') T ' /proc/"$server_pid"/task/*/stat; }
 wait_until is_server_stopped
 run_command sh -c "dd if=/dev/zero bs=$((trigger ? 3072 : 64))K count=1 >&3"
-run_command cat <&3
+run_command cat mnt/results/last
 expect_output '^unknown: sim(1|\[0-1\])$'

@@ -2,7 +2,6 @@
 # The job appends a line to a log that a program has open with O_APPEND. The program appends, calls fstat, and truncates to its
 # file position minus 1. That fails or removes one byte, and keeps the job's line. With trigger=0 there is no fstat.
 # user: root
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 mkdir export

@@ -2,7 +2,6 @@
 # An append of 3 MiB with timeout=3s succeeds on storage that writes 900 KiB/s. With trigger=0 the write has no O_APPEND.
 # user: root
 # packages: bindfs
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 mkdir export storage

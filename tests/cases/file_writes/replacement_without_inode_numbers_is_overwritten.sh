@@ -3,7 +3,6 @@
 # earlier descriptor leaves the new file alone. With trigger=0 the file system reports them.
 # user: root
 # packages: bindfs
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 mkdir storage remote

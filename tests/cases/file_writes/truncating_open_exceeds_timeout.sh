@@ -2,7 +2,6 @@
 # An O_TRUNC open on the mount returns within its timeout, also if the caller has thousands of open files that the front end
 # inspects. With trigger=0 it has 10.
 # user: root
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0,1}

@@ -129,7 +129,7 @@ def test_documented_commands(session, page, expected):
     assert expected in run_docs_page(f"docs/{page}.md", session)
 
 
-@pytest.mark.parametrize("flags", [0, os.O_TRUNC, os.O_APPEND])
+@pytest.mark.parametrize("flags", [os.O_EXCL, os.O_TRUNC, os.O_APPEND])
 def test_new_file_gets_the_requested_mode(cluster, directories, flags):
     descriptor = os.open(
         cluster.mount / "nodes/@all/files/rw/private", os.O_WRONLY | os.O_CREAT | flags, 0o700

@@ -1,4 +1,4 @@
-"""Compares seeded random opens, writes, appends, replacements and reads with a model of the nodes' disks."""
+"""Compares seeded random writes, commits, replacements and reads with a model of the nodes' disks."""
 
 import contextlib
 import errno
@@ -26,27 +26,85 @@ def apply_write(content, data, offset):
     return content[:offset].ljust(offset, b"\0") + data + content[offset + len(data) :] if data else content
 
 
-class MountFile:
-    def __init__(self, cluster, path, flags):
-        self.descriptor = os.open(cluster.mount / path, flags)
+class MountDescriptor:
+    """A descriptor of the mount that is open for writing, with a model of what its calls do."""
 
-    def write(self, data, offset):
-        assert os.pwrite(self.descriptor, data, offset or 0) == len(data)
+    def __init__(self, run, descriptor, keys, flag, has_quorum):
+        self.run, self.descriptor, self.flag = run, descriptor, flag
+        self.is_partial = any(node in run.dead_nodes for node, _ in keys)
+        self.must_fail = self.is_partial and not has_quorum
+        self.is_group = len(keys) > 1
+        self.keys = {key for key in keys if key[0] not in run.dead_nodes}
+        self.lost_keys = set()  # Their node server has died since the open.
+        self.is_replacing = flag == os.O_TRUNC
+        self.staged_writes = []
+        self.is_used = self.has_failed = False
 
-    def read(self):
-        return b"".join(iter(lambda: os.read(self.descriptor, 1 << 20), b""))
+    def call(self, function, *arguments):
+        """Return the errno, or 0."""
+        try:
+            function(self.descriptor, *arguments)
+        except OSError as error:
+            return error.errno
+        return 0
 
-    def close(self):
-        os.close(self.descriptor)
+    def read_report(self):
+        members = json.loads((self.run.cluster.mount / "results/last").read_text())["members"]
+        return set(tgfs.NameSet(members["ok"])), set(tgfs.NameSet(members["unknown"]))
+
+    def write_data(self, data, offset):
+        error_code = self.call(os.pwrite, data, offset or 0)
+        self.is_used = True
+        if self.has_failed:
+            assert error_code
+            return
+        self.has_failed = error_code != 0
+        assert self.has_failed or not (self.lost_keys or self.must_fail)
+        assert not self.has_failed or self.must_fail or self.lost_keys or self.run.full_nodes
+        if not self.is_group:
+            self.apply_staged_writes(self.keys)  # The data differs from the old content.
+            self.run.check_write(
+                min(self.keys), (data, offset), not error_code, error_code == errno.EINPROGRESS
+            )
+        elif self.is_replacing or self.flag == os.O_APPEND:
+            self.staged_writes.append((data, offset))
+            if self.must_fail and (self.read_report()[0] or not self.run.full_nodes):
+                self.apply_staged_writes(self.keys)
+            else:
+                assert not self.has_failed or not self.read_report()[0]
+        else:
+            ok_nodes, unknown_nodes = self.read_report()
+            assert not ok_nodes & {node for node, _ in self.lost_keys}
+            for key in self.keys - self.lost_keys:
+                self.run.check_write(key, (data, offset), key[0] in ok_nodes, key[0] in unknown_nodes)
+
+    def apply_staged_writes(self, keys):
+        for key in keys:
+            content = b"" if self.is_replacing else self.run.contents[key]
+            for write in self.staged_writes:
+                content = apply_write(content, *write)
+            self.run.contents[key] = content
+        self.is_replacing, self.staged_writes = False, []
+
+    def commit_writes(self, function):
+        """`function` is os.fsync, os.close or close_duplicate."""
+        error_code = self.call(function)
+        is_first_close, self.is_used = not self.is_used and function is not os.fsync, True
+        if self.has_failed:
+            assert error_code or not (self.is_group or self.flag or function is os.fsync)
+        elif not is_first_close:
+            has_work = self.is_replacing or self.staged_writes
+            self.apply_staged_writes(self.keys - self.lost_keys)
+            if has_work and self.is_group:
+                assert self.read_report()[0] == {node for node, _ in self.keys - self.lost_keys}
+            self.has_failed = bool(has_work and self.lost_keys)
+            assert bool(error_code) == bool(
+                self.is_partial or (self.lost_keys and (has_work or function is os.fsync))
+            )
 
 
-class LibraryFile:
-    def __init__(self, session, path, flags):
-        self.file = session.open_file(path, flags)
-        self.read, self.close = self.file.read_bytes, self.file.close
-
-    def write(self, data, offset):
-        self.file.write_bytes(data, offset or 0)
+def close_duplicate(descriptor):
+    os.close(os.dup(descriptor))
 
 
 class ModelRun:
@@ -91,20 +149,19 @@ class ModelRun:
             self.generator.randint(1, self.generator.choice([50, 20_000, max_size]))
         )
 
-    def open_file(self, is_mount, path, flags):
-        return MountFile(self.cluster, path, flags) if is_mount else LibraryFile(self.session, path, flags)
-
     def read_file(self):
         node, name = self.generator.choice(list(self.contents))
+        path = f"nodes/{node}/files/data/{name}"
         try:
-            file = self.open_file(
-                self.generator.random() < 0.5, f"nodes/{node}/files/data/{name}", os.O_RDONLY
-            )
+            if self.generator.random() < 0.5:
+                content = (self.cluster.mount / path).read_bytes()
+            else:
+                with self.session.open_file(path) as file:
+                    content = file.read_bytes()
         except OSError:
             assert node in self.dead_nodes
             return
-        with contextlib.closing(file):
-            is_equal = file.read() == self.contents[node, name]
+        is_equal = content == self.contents[node, name]
         assert is_equal
 
     def copy_file(self):
@@ -124,32 +181,75 @@ class ModelRun:
             directory = f"nodes/{min(nodes)}" if kind == "single" else "nodes/@all:format=json"
             if kind == "named":
                 directory = stack.enter_context(self.session.create_group("nodes/@all")) + "/@all:format=json"
-            self.write_members(directory, nodes)
+            name, flag = (
+                self.generator.choice(FILE_NAMES),
+                self.generator.choice([0, os.O_APPEND, os.O_TRUNC]),
+            )
+            if any(len(self.contents[node, name]) > MAX_FILE_BYTES for node in nodes):
+                flag = os.O_TRUNC
+            write = self.generator.choice([self.write_on_mount, self.write_with_library])
+            print(f"  {write.__name__} {directory} {name}: flag={flag:#o}")
+            write(directory, name, nodes, flag)
 
-    def write_members(self, directory, nodes):
-        name, is_mount = self.generator.choice(FILE_NAMES), self.generator.random() < 0.5
+    def write_on_mount(self, directory, name, nodes, flag):
         is_group = len(nodes) > 1
-        flag = self.generator.choice([0, os.O_APPEND, os.O_TRUNC])
-        if any(len(self.contents[node, name]) > MAX_FILE_BYTES for node in nodes):
-            flag = os.O_TRUNC
-        print(f"  {directory} {name}: is_mount={is_mount} flag={flag:#o}")
-        members = nodes - self.dead_nodes
-        must_fail = not members or (is_mount and flag == os.O_TRUNC and members != nodes)
+        has_quorum = is_group and self.generator.random() < 0.5
+        options = (":quorum=1" if has_quorum else "") + (":offset=0" if is_group and not flag else "")
+        is_refused = nodes <= self.dead_nodes or (
+            nodes & self.dead_nodes and flag == os.O_TRUNC and not has_quorum
+        )
+        # A child process would close a duplicate of the descriptor, and so commit.
+        topology = self.cluster.get_topology()
         try:
-            file = self.open_file(is_mount, f"{directory}/files/data/{name}", os.O_RDWR | os.O_CREAT | flag)
+            descriptor = os.open(
+                self.cluster.mount / f"{directory}{options}/files/data/{name}", os.O_WRONLY | flag
+            )
         except OSError:
-            assert must_fail
+            assert is_refused
             return
-        assert not must_fail
-        if is_mount and flag == os.O_TRUNC:
-            self.contents.update({(node, name): b"" for node in members})
+        assert not is_refused
+        file = MountDescriptor(self, descriptor, {(node, name) for node in nodes}, flag, has_quorum)
+        end = 0
+        for _ in range(self.generator.randint(1, 4)):
+            self.check_disks()
+            if self.generator.random() < 0.3:
+                file.commit_writes(self.generator.choice([os.fsync, close_duplicate]))
+                self.check_disks()
+            data = b"data" + self.generate_data(900_000)
+            offset = (
+                None
+                if flag == os.O_APPEND
+                else self.generator.choice([0, end, self.generator.randrange(30_000)])
+            )
+            end = (offset or 0) + len(data)
+            print(f"    {len(data)} bytes at {offset}")
+            file.write_data(data, offset)
+            if self.generator.random() < 0.1:
+                self.toggle_disk()
+            if is_group and not self.dead_nodes and self.generator.random() < 0.2:
+                node = self.generator.choice(NODES)
+                self.cluster.kill_daemons(topology[node])
+                self.dead_nodes.add(node)
+                file.lost_keys.add((node, name))
+        self.check_disks()
+        file.commit_writes(os.close)
+
+    def write_with_library(self, directory, name, nodes, flag):
+        is_group = len(nodes) > 1
+        members = nodes - self.dead_nodes
+        try:
+            file = self.session.open_file(f"{directory}/files/data/{name}", os.O_RDWR | os.O_CREAT | flag)
+        except OSError:
+            assert not members
+            return
+        assert members
         # These keep their old file until a write replaces it.
-        unreplaced_nodes = set(members) if flag == os.O_TRUNC and not is_mount else set()
+        unreplaced_nodes = set(members) if flag == os.O_TRUNC else set()
         written_end = 0
         with contextlib.closing(file):
             for _ in range(self.generator.randint(1, 4)):
                 self.check_disks()
-                data = self.generate_data(500_000 if is_group and not is_mount else 900_000)
+                data = self.generate_data(500_000 if is_group else 900_000)
                 offset = self.generator.choice([0, written_end, self.generator.randrange(30_000)])
                 can_replace = written_end == 0 or (offset == 0 and len(data) >= written_end)
                 written_end = max(written_end, offset + len(data))
@@ -179,12 +279,12 @@ class ModelRun:
         """Return the nodes that have confirmed the write, and those that may have applied a part."""
         error_code = 0
         try:
-            file.write(*write)
+            file.write_bytes(write[0], write[1] or 0)
         except OSError as error:
             error_code = error.errno
         if len(nodes) == 1:
             return (set() if error_code else nodes), (nodes if error_code == errno.EINPROGRESS else set())
-        members = json.loads(file.read())["members"]
+        members = json.loads(file.read_bytes())["members"]
         ok_nodes = set(tgfs.NameSet(members["ok"]))
         assert error_code == (0 if ok_nodes == nodes else errno.EIO)
         return ok_nodes, set(tgfs.NameSet(members["unknown"]))

@@ -121,14 +121,28 @@ TEST_F(ExportsTest, StagedPartsAreInstalledTogetherOrNotAtAll) {
   wait_for_listing("file sub/");
 }
 
-TEST_F(ExportsTest, RepeatedTruncationKeepsWhatWasWrittenSince) {
-  write_file("file", "old");
-  const EntryPointer file = open_path(node_, "files/rw/file").value();
-  EXPECT_EQ(write_path(file, "", {.mode = WriteMode::kOpen, .should_truncate = true}), "ok");
-  append_to_file("file", "job ");
-  EXPECT_EQ(write_path(file, "", {.data = "tool", .mode = WriteMode::kAppend, .should_truncate = true}),
-            "ok");
-  EXPECT_EQ(read_path(node_, "files/ro/file"), "job tool");
+TEST_F(ExportsTest, CommitAppliesOnceAndOnlyAfterAllEarlierRequests) {
+  for (const uint64_t commit_number : {3, 4}) {
+    write_file("file", "old");
+    const EntryPointer file = open_path(node_, "files/rw/file").value();
+    const auto send = [&](WriteMode mode, uint64_t number, const std::string& data = "") {
+      return write_path(file, "",
+                        {.data = data,
+                         .mode = mode,
+                         .should_truncate = mode == WriteMode::kOpen,
+                         .sequence_number = number,
+                         .needs_earlier_requests = true,
+                         .may_stage = true});
+    };
+    EXPECT_EQ(send(WriteMode::kOpen, 1), "ok");
+    EXPECT_EQ(send(WriteMode::kAtOffset, 2, "new"), "ok");
+    EXPECT_EQ(read_path(node_, "files/ro/file"), "old");
+    const bool has_gap = commit_number == 4;
+    EXPECT_EQ(send(WriteMode::kCommit, commit_number) != "ok", has_gap);
+    append_to_file("file", " job");
+    EXPECT_EQ(send(WriteMode::kCommit, commit_number + 1) != "ok", has_gap);
+    EXPECT_EQ(read_path(node_, "files/ro/file"), has_gap ? "old job" : "new job");
+  }
 }
 
 TEST_F(ExportsTest, ExclusiveCreationFailsIfTheNameAppearsAfterTheLookup) {

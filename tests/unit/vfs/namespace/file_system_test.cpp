@@ -62,7 +62,7 @@ class FakeGroupService final : public GroupService {
   void write_group(GroupHandle, WriteRequest request, Callback<Report> on_done) override {
     writes.push_back(std::move(request));
     run_or_defer([this, on_done] {
-      on_done(Report{writes.size(), member_error, Chunks{report}, undecided});
+      on_done(Report{writes.size(), member_error, Chunks{report}, undecided, member_error ? 0U : 1U});
     });
   }
 

@@ -1,0 +1,39 @@
+#include "provider/exports/writable_inode.h"
+
+namespace tgfs {
+
+Result<std::shared_ptr<const WritableInode>> WritableInode::open_inode(const InodePointer& inode) {
+  if (Status status = inode->check_identity(); !status) return forward_error(status);
+  const std::shared_ptr<WritableInode> writable(new WritableInode(inode));
+  if (!inode->is_on_fuse()) return writable;
+  Result<FileDescriptor> appending_file = inode->open_file(O_WRONLY | O_APPEND, Blocking::kAllowed);
+  if (!appending_file) return forward_error(appending_file);
+  writable->appending_file_ = std::move(*appending_file);
+  // An append-only file refuses this open.
+  writable->positioned_file_ = inode->open_file(O_WRONLY, Blocking::kAllowed).value_or(FileDescriptor());
+  return writable;
+}
+
+WritableInode::~WritableInode() {
+  if (!appending_file_) return;
+  run_detached([first = positioned_file_.release(), second = appending_file_.release()] {
+    close(first);
+    close(second);
+  });
+}
+
+Status WritableInode::change_file(bool is_append,
+                                  const std::function<Status(const FileDescriptor&)>& change) const {
+  if (Status status = inode_->check_identity(); !status) return status;
+  const FileDescriptor& kept_file = is_append ? appending_file_ : positioned_file_;
+  Result<FileDescriptor> file =
+      kept_file ? FileDescriptor(fcntl(kept_file.get(), F_DUPFD_CLOEXEC, 0))
+                : inode_->open_file(O_WRONLY | (is_append ? O_APPEND : 0), Blocking::kAllowed);
+  if (!file) return forward_error(file);
+  if (!*file) return make_system_error("dup");
+  if (Status status = change(*file); !status) return status;
+  // A network file system reports a failed write at the close.
+  return mark_unknown(close(file->release()) == 0 ? Status() : make_system_error("close"));
+}
+
+}  // namespace tgfs

@@ -1,0 +1,35 @@
+// Opens a pinned file for writing. Every call may block, except the destructor.
+#pragma once
+
+#include "provider/exports/inode.h"
+
+namespace tgfs {
+
+// Turns a failure into EINPROGRESS, which says that the file may have changed.
+inline Status mark_unknown(const Status& status) {
+  return status ? status : make_error(EINPROGRESS, "{}", status.error().message);
+}
+
+// A FUSE file system that works with paths opens whichever file has the name, and may have no inode numbers
+// that would show a replacement. Only an open descriptor pins a file there, so this object keeps some.
+class WritableInode {
+ public:
+  static Result<std::shared_ptr<const WritableInode>> open_inode(const InodePointer& inode);
+
+  WritableInode(const WritableInode&) = delete;
+  WritableInode& operator=(const WritableInode&) = delete;
+  ~WritableInode();
+
+  const InodePointer& get_inode() const { return inode_; }
+  // Calls `change` with a descriptor, and closes that. `is_append` selects O_APPEND.
+  Status change_file(bool is_append, const std::function<Status(const FileDescriptor&)>& change) const;
+
+ private:
+  explicit WritableInode(InodePointer inode) : inode_(std::move(inode)) {}
+
+  const InodePointer inode_;
+  FileDescriptor positioned_file_;  // These two are open only on FUSE.
+  FileDescriptor appending_file_;
+};
+
+}  // namespace tgfs

@@ -1,0 +1,80 @@
+// The changes of one descriptor of the mount to real files. docs/file-writes.md has the contract.
+#pragma once
+
+#include <deque>
+
+#include "vfs/namespace/member_file.h"
+
+namespace tgfs {
+
+// The nodes stage a replacement until its first commit, and appends until each commit. All else is in place.
+// Invariant: after a failure the descriptor changes nothing more, so no member commits a content with a gap,
+// and no write that a buffered I/O library repeats is applied twice.
+class MountWriter {
+ public:
+  // The arguments outlive this object. A pending call holds a reference to `file`.
+  MountWriter(OpenFile& file, const ScopedGroup& group, const MemberFileTraits& traits)
+      : file_(file), group_(group), traits_(traits) {}
+
+  // The first call.
+  void open_files(const OpenSettings& settings, const Callback<void>& on_done);
+  // `flags` are the descriptor's current ones. With `may_continue`, the kernel may have split the call after
+  // `data`.
+  void write_data(uint64_t offset, std::string_view data, int flags, bool may_continue,
+                  Callback<void> on_done);
+  // As ftruncate.
+  void resize_files(uint64_t size, Callback<void> on_done);
+  // As posix_fallocate.
+  void allocate_range(uint64_t offset, uint64_t size, Callback<void> on_done);
+  // Fails unless every member has all changes so far.
+  void commit_writes(Callback<void> on_done);
+  // Called at each close, also of a duplicate.
+  void flush_writes(Callback<void> on_done);
+  // Fails a call that has no right answer for a group. A caller that ignores the error commits nothing.
+  void refuse_call(std::string_view cause, Callback<void> on_done);
+
+  bool is_group() const { return traits_.is_group; }
+  bool has_staged_writes() const { return status_ && (is_replacing_ || has_staged_append_); }
+  // Whether a close has work to do, or a failure to report.
+  bool needs_flush() const { return traits_.is_group || (open_flags_ & (O_TRUNC | O_APPEND)) != 0; }
+  // Records an fstat or SEEK_END. For a group, returns the size of what this descriptor has written after
+  // O_TRUNC.
+  Result<uint64_t> query_size(bool is_seek);
+
+ private:
+  // Whether the call of a request has further bytes.
+  enum class Rest : uint8_t { kNone, kPossible, kCertain };
+  using Call = std::function<void(const Callback<void>&)>;
+
+  void enqueue_call(Call call, Callback<void> on_done);
+  void run_next_call();
+  void create_exclusively(const WriteRequest& open_request, const Callback<void>& on_done);
+  void send_parts(WriteRequest request, std::string_view data, bool may_continue,
+                  const Callback<void>& on_done);
+  void send_commit(const Callback<void>& on_done);
+  void send_change(WriteRequest request, const Callback<void>& on_done, Rest rest = Rest::kNone);
+  void send_request(WriteRequest request, Callback<Report> on_done);
+  Error describe_failure(const Report& report, bool is_open) const;
+  void discard_writes(const Error& error, const Callback<void>& on_done);
+  void store_report(const Report& report) const;
+  bool has_size() const { return (open_flags_ & O_TRUNC) != 0 && !append_end_; }
+
+  OpenFile& file_;
+  const ScopedGroup& group_;
+  const MemberFileTraits& traits_;
+  std::deque<std::pair<Call, Callback<void>>> calls_;  // The first one is running.
+  int open_flags_ = 0;
+  uint64_t sequence_number_ = 0;
+  uint64_t min_ok_count_ = 1;  // The members that accepted the open.
+  Status status_;              // The first failure.
+  Status partial_status_;      // Set if the open has not reached every member.
+  bool accepts_partial_open_ = false;
+  bool is_replacing_ = false;
+  bool has_staged_append_ = false;
+  bool is_used_ = false;
+  uint64_t size_ = 0;                   // If has_size.
+  std::optional<uint64_t> append_end_;  // The kernel's file position after the latest append.
+  Duration staging_duration_{};         // Since the latest commit.
+};
+
+}  // namespace tgfs

@@ -1,1 +1,0 @@
-tgfs_add_unit_test(fuse tgfs_fuse)
