@@ -14,6 +14,6 @@ formats=(text folded)
 for format in "${formats[@]}"; do
   run_command sh -c "tgfs read jobs/job/@all:filter=tree:format=$format:timeout=40s/stack > tree"
   echo "$format: $(wc -c < tree) bytes, peak $(get_memory_mib "$(get_daemon_pid front_end)" VmHWM) MiB"
-  expect_status 0
+  check_known_issue expect_status 0
   expect_equal "leaves of the $format tree" 512000 "$(grep -o tile_ tree | wc -l)"
 done

@@ -23,4 +23,4 @@ with contextlib.suppress(OSError):
 print("open groups:", len(groups), flush=True)
 os.write(os.open("mnt/jobs/job/@all:timeout=20s/ctl", os.O_WRONLY), b"resume")
 END
-expect_status 0
+check_known_issue expect_status 0

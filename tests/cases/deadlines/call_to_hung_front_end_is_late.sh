@@ -20,4 +20,4 @@ with contextlib.suppress(TimeoutError): group.read()
 print(round((time.monotonic() - start_time) * 1000))
 END
 expect_status 0
-expect_at_most 'duration in ms of a read with timeout=1s' 2000 "$output"
+check_known_issue expect_at_most 'duration in ms of a read with timeout=1s' 2000 "$output"

@@ -23,5 +23,5 @@ tgfs read nodes/@all:timeout=60s/files/data/app.log > /dev/null &
 wait_until has_transfer_started
 for _ in 1 2; do
   run_tgfs write jobs/sim/@all/ctl resume
-  expect_output '^complete'
+  check_known_issue expect_output '^complete'
 done

@@ -16,4 +16,4 @@ with contextlib.suppress(TimeoutError): file.write(bytes(int(sys.argv[1]) << 10)
 print(round((time.monotonic() - start_time) * 1000))
 END
 expect_status 0
-expect_at_most 'duration in ms of a write with timeout=1s' 2000 "$output"
+check_known_issue expect_at_most 'duration in ms of a write with timeout=1s' 2000 "$output"

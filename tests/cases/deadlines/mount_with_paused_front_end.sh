@@ -12,4 +12,4 @@ if ((trigger)); then kill -STOP "$front_end_pid"; fi
 has_returned=yes
 poll_until 20 test -e has_returned || has_returned=no
 kill -CONT "$front_end_pid"
-expect_equal 'the call with timeout=1s returned within 20 s' yes $has_returned
+check_known_issue expect_equal 'the call with timeout=1s returned within 20 s' yes $has_returned

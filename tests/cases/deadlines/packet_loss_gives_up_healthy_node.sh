@@ -12,5 +12,5 @@ nft "table ip firewall { chain inbound { type filter hook input priority 0
 for ((deadline = SECONDS + 12; SECONDS < deadline; )); do
   start_time_ms=$(get_time_ms)
   run_tgfs read jobs/sim/@all:filter=count:timeout=30s/status
-  (($(get_time_ms) - start_time_ms >= 4000)) || expect_output '^complete'
+  (($(get_time_ms) - start_time_ms >= 4000)) || check_known_issue expect_output '^complete'
 done

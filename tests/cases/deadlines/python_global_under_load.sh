@@ -30,5 +30,5 @@ for ((attempt = 0; attempt < 200 && SECONDS < deadline; attempt++)); do
   start_time_ms=$(get_time_ms)
   run_tgfs read jobs/job/@all/globals/loss
   echo "duration_ms: $(($(get_time_ms) - start_time_ms))"
-  expect_output '^complete'
+  check_known_issue expect_output '^complete'
 done

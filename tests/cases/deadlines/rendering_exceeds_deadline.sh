@@ -23,4 +23,4 @@ with tgfs.Session() as session, session.open_file("jobs/job/@all:filter=tree:tim
 END
 run_command python3 client.py
 expect_status 0
-expect_at_most 'duration of the read in ms' 2100 "$output"
+check_known_issue expect_at_most 'duration of the read in ms' 2100 "$output"

@@ -17,4 +17,4 @@ with concurrent.futures.ThreadPoolExecutor() as executor:
 print(round((time.monotonic() - start_time) * 1000))
 END
 expect_status 0
-expect_at_most 'duration in ms of two concurrent reads with timeout=2s' 2500 "$output"
+check_known_issue expect_at_most 'duration in ms of two concurrent reads with timeout=2s' 2500 "$output"

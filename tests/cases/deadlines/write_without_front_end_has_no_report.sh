@@ -18,4 +18,4 @@ except OSError as error:
     print(error.strerror)
 END
 expect_status 0
-expect_output '(ok|unknown).{1,20}[^@]0-3'
+check_known_issue expect_output '(ok|unknown).{1,20}[^@]0-3'

@@ -1,7 +1,6 @@
 """Runs the shell scripts of tests/cases, each in its own namespaces. docs/testing.md has their format."""
 
 import re
-import shutil
 import subprocess
 import tempfile
 from dataclasses import dataclass
@@ -12,6 +11,7 @@ from tgfs_testing.locations import BUILD_DIRECTORY, SOURCE_DIRECTORY
 
 CASE_DIRECTORY = SOURCE_DIRECTORY / "tests/cases"
 DEFAULT_TIMEOUT_SECONDS = 90
+REPRODUCED_STATUS = 77  # From check_known_issue in common.sh.
 ENVIRONMENT = {
     "PATH": "/tmp/.suite/prefix/bin:/usr/sbin:/usr/bin:/sbin:/bin",
     "HOME": "/tmp/case",
@@ -45,8 +45,13 @@ def find_cases() -> list[Case]:
     return [Case(path, dict(header_pattern.findall(path.read_text()))) for path in paths]
 
 
-def run_case(case: Case) -> tuple[int, str]:
-    """Return the exit status and the output of `case`. Needs root."""
+def run_case(case: Case, *, is_control: bool = False) -> tuple[int, str]:
+    """Return the exit status and the output of `case`, or of its control with trigger=0. Needs root."""
+    script = case.path.read_bytes()
+    if is_control:
+        script, trigger_count = re.subn(rb"(?m)^trigger=1$", b"trigger=0", script)
+        if trigger_count != 1:
+            raise ValueError(f"{case.name} needs one line trigger=1, got {trigger_count}")
     environment = dict(ENVIRONMENT)
     if "conda" in case.headers:
         environment["CASE_CONDA_PREFIX"] = str(get_conda_prefix(*case.headers["conda"].split()))
@@ -56,8 +61,12 @@ def run_case(case: Case) -> tuple[int, str]:
         for directory in (private_directory, private_directory / ".suite", private_directory / "case"):
             directory.mkdir()
             directory.chmod(0o755 if directory.name == ".suite" else 0o1777)
-        for source, name in ((CASE_DIRECTORY / "common.sh", "common.sh"), (case.path, "case.sh")):
-            shutil.copyfile(source, private_directory / ".suite" / name).chmod(0o644)
+        for name, content in (
+            ("common.sh", (CASE_DIRECTORY / "common.sh").read_bytes()),
+            ("case.sh", script),
+        ):
+            (private_directory / ".suite" / name).write_bytes(content)
+            (private_directory / ".suite" / name).chmod(0o644)
         command = [
             *("setpriv", "--pdeathsig", "KILL"),
             *("unshare", "--pid", "--fork", "--kill-child", "--mount-proc", "--net", "--ipc", "--uts"),
