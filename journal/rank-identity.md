@@ -144,6 +144,7 @@ record how a stop or a read changed that result, because Linux rewrites the time
 | Ambiguous if the parent's code imports a function that awaits a child | Chosen. It changes only with the loaded code. A static program, or one whose memory Yama hides, counts as able to wait. |
 
 The cost: an interpreter without MPI, PyTorch or NCCL is ambiguous for as long as it has an unknown program as its child, also while it sleeps or its peers work.
+Nor does a peer that runs only one of two candidates decide between them any more.
 CPU time remains in two places. It casts doubt on a parent that merely names its child in its arguments, and keeps a compiled program in an open group.
 
 A stopped rank keeps its role, because a descendant that loaded MPI meanwhile took it, and `where=state=stopped` then missed the stopped process.

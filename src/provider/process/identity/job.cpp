@@ -223,7 +223,6 @@ class RankIdentifier {
         return other.task != winner.task && !other.task->is_adopted();
       });
     }
-    if (candidates.size() > 1) narrow_by_decided_peers(candidates);
     if (const Task* task = candidates.front().task; may_be_child_of_unreadable_rank(candidates.front()))
       candidates.insert(candidates.begin(), {task, tree_.find_parent(*task->root)});
     for (const Candidate& candidate : candidates)
@@ -256,29 +255,6 @@ class RankIdentifier {
     return is_unreadable && !has_peer(candidate, [&](const Candidate& peer) {
              return peer.task->root->stat.parent_pid == parent->pid;
            });
-  }
-
-  // Prefers the program that another rank is known to run.
-  void narrow_by_decided_peers(Candidates& candidates) const {
-    if (std::ranges::all_of(candidates, [](const Candidate& other) {
-          return !other.task->is_adopted() && other.process == other.task->root;
-        })) {
-      return;
-    }
-    // A peer that runs only the parent's program may be a wrapper before or after its own child.
-    std::set<const ProcessInfo*> parents;
-    for (const Candidate& candidate : candidates) {
-      const auto is_below = [&](const Candidate& other) {
-        return tree_.is_ancestor(*candidate.process, *other.process);
-      };
-      if (std::ranges::any_of(candidates, is_below)) parents.insert(candidate.process);
-    }
-    narrow_candidates(candidates, [&](const Candidate& candidate) {
-      return !parents.contains(candidate.process) && has_peer(candidate, [&](const Candidate& peer) {
-        return peer.process->signature == candidate.process->signature &&
-               std::ranges::count(candidates_, peer.get_rank(), &Candidate::get_rank) == 1;
-      });
-    });
   }
 
   void add_exited_ranks(const std::map<uint32_t, Candidates>& present_ranks) {
