@@ -26,6 +26,21 @@ each record a form of path that one of the searches had missed.
 
 Simulated jobs had no name in their description. The first version therefore took rank 1 of two simulated jobs for one rank.
 
+## The false `ENOENT` of a view
+
+[Three opens at 16,000 nodes](bugs/faults_at_scale_hide_healthy_members.md) gave it, and their record is gone. The cause is still unknown. These attempts with 0.4.0's
+code for lookups gave none, with 95% of the paths in views and all clients on the mount:
+
+| attempt | opens of views | `EHOSTUNREACH` |
+| --- | --- | --- |
+| 300 nodes, with kills, pauses, cuts and resets | 1,873 | 237 |
+| 2,400 nodes, also with 12% packet loss | 485 | 162 |
+| 500 nodes with 512,000 ranks, and almost no free PID | 77 | 15 |
+| 16,000 nodes with exports | None: the launch ran out of PIDs at a limit of 22,000 | |
+
+The simulator's clients now look up, list and open views and jobs, and it checks each `ENOENT` against the model: 6,000 seeds of the new code had no violation. Reading the code found one
+way to a false `ENOENT`: that error of one node, whose listed directory had just vanished, became the result although others were missing. That is fixed, but an open cannot have taken it.
+
 ## The roster and the session record
 
 An appended log cannot show that its last updates are missing, so the file now starts with a count and a checksum, which each save overwrites. One `fdatasync` covers

@@ -23,6 +23,8 @@ Undecided find_missing_nodes(const Roster& roster, const RangeSet& targets, cons
 std::optional<Error> find_refusal(const Roster& roster, const RangeSet& targets, const Coverage& coverage) {
   for (const Failure& failure : coverage.failures) {
     if (failure.error.code == ETIMEDOUT) continue;
+    // Invariant: "not found" needs the response of every node.
+    if (failure.error.code == ENOENT && !failure.nodes.includes(targets)) continue;
     Error error = failure.error;
     if (failure.nodes.includes(targets)) return error;
     error.message += fmt::format(" (on {})", roster.format_names(failure.nodes & targets));
