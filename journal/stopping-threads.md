@@ -1,5 +1,7 @@
 # Stopping threads without ending their system calls
 
+[Completing calls](completing-calls.md) has since replaced the rules for interrupts and for sleeping threads.
+
 ## Problem
 
 `PTRACE_INTERRUPT` sets a pending signal. A `write` or `recv(MSG_WAITALL)` that has moved some bytes then returns a

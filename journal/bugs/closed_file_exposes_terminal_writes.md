@@ -6,6 +6,8 @@
 
 **Cause.** /proc does not count writes by descriptor, and counting all of them cost such ranks their stacks.
 
-**Fix.** None was attempted.
+**Fix in 0.4.0.** None was attempted.
 
-**Test.** `tests/cases/read_effects/closed_file_exposes_terminal_writes.sh`, an expected failure.
+**Since then.** See [completing calls](../completing-calls.md).
+
+**Test.** `tests/e2e/safety/test_interrupted_calls.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** `FileWriteCounter` attributes them by the offsets of regular files. For a thread that has not slept, the file system does not matter.
 
-**Test.** `tests/cases/read_effects/log_file_hides_stacks_without_perf_events.sh`.
+**Test.** `tests/e2e/safety/test_interrupted_calls.py`.

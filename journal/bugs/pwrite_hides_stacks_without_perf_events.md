@@ -8,4 +8,4 @@
 
 **Fix.** Dirtied pages count too, and each file counts once. A `pwrite` to tmpfs or to pages that are already dirty is still not attributed.
 
-**Test.** `tests/cases/read_effects/pwrite_hides_stacks_without_perf_events.sh`, `tests/cases/read_effects/shared_log_hides_stacks_without_perf_events.sh`.
+**Test.** `tests/e2e/safety/test_interrupted_calls.py`.

@@ -9,4 +9,4 @@ before the return to user mode took that number for a short count, and `rip` mov
 
 **Fix.** A result that equals the call's number is no finished call. A pending signal shortens these calls only to whole pages.
 
-**Test.** `tests/cases/read_effects/read_crashes_rank_in_getrandom.sh`.
+**Test.** `tests/e2e/safety/test_interrupted_calls.py`.

@@ -6,7 +6,9 @@
 
 **Cause.** Linux continues a timed sleep through that call, also after SIGSTOP.
 
-**Fix.** None. Reading a filter needs CAP_SYS_ADMIN, and sparing every thread with a filter would cost the register variables of all ranks
+**Fix in 0.4.0.** None. Reading a filter needs CAP_SYS_ADMIN, and sparing every thread with a filter would cost the register variables of all ranks
 in Docker, whose filter allows the call.
 
-**Test.** `tests/cases/read_effects/read_ends_sleep_under_seccomp.sh`, an expected failure.
+**Since then.** See [completing calls](../completing-calls.md).
+
+**Test.** `tests/cases/read_effects/read_ends_sleep_under_seccomp.sh`.

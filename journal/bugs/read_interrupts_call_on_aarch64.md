@@ -6,6 +6,8 @@
 
 **Cause.** The result has replaced the call's first argument by the time of the stop, so the tracer cannot restart it.
 
-**Fix.** None. ptrace does not show the kernel's copy of that argument, and a restart with a guessed one would be worse than `EINTR`.
+**Fix in 0.4.0.** None. ptrace does not show the kernel's copy of that argument, and a restart with a guessed one would be worse than `EINTR`.
 
-**Test.** `tests/cases/read_effects/read_interrupts_call_on_aarch64.sh`, an expected failure that passes on x86-64 and was not run on aarch64.
+**Since then.** See [completing calls](../completing-calls.md).
+
+**Test.** `tests/e2e/safety/test_interrupted_calls.py` that passes on x86-64 and was not run on aarch64.

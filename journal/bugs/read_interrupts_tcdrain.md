@@ -8,4 +8,4 @@
 
 **Fix.** The tracer restarts it.
 
-**Test.** `tests/cases/read_effects/read_interrupts_tcdrain.sh`.
+**Test.** `tests/e2e/safety/test_interrupted_calls.py`.

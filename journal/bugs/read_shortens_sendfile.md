@@ -6,7 +6,9 @@
 
 **Cause.** The call ends at a pending interrupt, and is not recognized as a possible transfer.
 
-**Fix.** None. /proc counts such a call exactly as one `read` and one `write` of a file, so refusing the interrupt would cost the
+**Fix in 0.4.0.** None. /proc counts such a call exactly as one `read` and one `write` of a file, so refusing the interrupt would cost the
 stack of every rank that reads and writes files without a sleep. Repeating the call would write bytes twice.
 
-**Test.** `tests/cases/read_effects/read_shortens_sendfile.sh`, an expected failure.
+**Since then.** See [completing calls](../completing-calls.md).
+
+**Test.** `tests/e2e/safety/test_interrupted_calls.py`.

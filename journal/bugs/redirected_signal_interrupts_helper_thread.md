@@ -8,4 +8,4 @@
 
 **Fix.** The [redirection of signals](samples_show_only_sleep_without_perf_events.md) was undone. A sleeping main thread is not stopped if another thread could get its handled signal, and then lacks its register variables.
 
-**Test.** `tests/cases/read_effects/child_exit_shortens_recv_of_redirecting_thread.sh`, `tests/cases/read_effects/redirected_signal_interrupts_helper_thread.sh`.
+**Test.** `tests/unit/provider/process/disturbance_test.cpp`.

@@ -9,4 +9,4 @@ writes of 1 KiB for one large write.
 
 **Fix.** Each further call explains 1 KiB. The ancestor that reads the terminal must keep up with the bytes, within 32 KiB.
 
-**Test.** `tests/cases/read_effects/rewritten_file_hides_stack_under_mpirun.sh`, `tests/cases/read_effects/long_printf_line_hides_stack_under_mpirun.sh`.
+**Test.** `tests/e2e/safety/test_interrupted_calls.py`.

@@ -10,4 +10,4 @@
 
 The register variables are not fixed. An attempt let the tracer seize the other threads during the main thread's stop, and pass their signals on. It was undone, because it still moved signals: `read_diverts_handled_signal` failed 21 of 240 runs, even with the other threads traced until they had resumed. It also [ended their calls](redirected_signal_interrupts_helper_thread.md).
 
-**Test.** `tests/cases/read_effects/read_diverts_handled_signal.sh`, `tests/cases/read_effects/samples_show_only_sleep_without_perf_events.sh`, `tests/cases/read_effects/variables_unavailable_with_signal_handler.sh`.
+**Test.** `tests/unit/provider/process/disturbance_test.cpp`, `tests/cases/read_effects/samples_show_only_sleep_without_perf_events.sh`, `tests/cases/read_effects/variables_unavailable_with_signal_handler.sh`.

@@ -6,7 +6,9 @@
 
 **Cause.** The timer fires only in user mode.
 
-**Fix.** None is possible without privileges. At `kernel.perf_event_paranoid` 2, Linux refuses an event that samples the kernel, and an
+**Fix in 0.4.0.** None is possible without privileges. At `kernel.perf_event_paranoid` 2, Linux refuses an event that samples the kernel, and an
 interrupt could shorten the call.
 
-**Test.** `tests/cases/read_effects/samples_under_count_system_calls.sh`, an expected failure.
+**Since then.** See [completing calls](../completing-calls.md).
+
+**Test.** `tests/cases/read_effects/samples_under_count_system_calls.sh`.

@@ -6,6 +6,8 @@
 
 **Cause.** The timer fires only in user mode.
 
-**Fix.** None. A stop inside a call could shorten it, and a read must not change the job.
+**Fix in 0.4.0.** None. A stop inside a call could shorten it, and a read must not change the job.
 
-**Test.** `tests/cases/values/samples_undercount_system_calls.sh`, an expected failure.
+**Since then.** See [completing calls](../completing-calls.md).
+
+**Test.** `tests/cases/values/samples_undercount_system_calls.sh`.

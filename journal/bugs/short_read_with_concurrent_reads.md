@@ -8,4 +8,4 @@
 
 **Fix.** It asks `TransferHistory`. Writes to a standard stream that do not sleep, and a device that is opened for each read, have [their own fix](short_send_on_standard_output.md).
 
-**Test.** `tests/cases/read_effects/short_read_with_concurrent_reads.sh`, `tests/cases/read_effects/short_write_with_concurrent_reads.sh`, `tests/cases/read_effects/short_read_of_reopened_device.sh`.
+**Test.** `tests/e2e/safety/test_interrupted_calls.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A blocking listening socket always counts as in use. epoll drops its event once the connection is accepted.
 
-**Test.** `tests/cases/read_effects/short_send_on_accepted_connection.sh`.
+**Test.** `tests/e2e/safety/test_interrupted_calls.py`.

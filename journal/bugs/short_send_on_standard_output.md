@@ -10,4 +10,4 @@
 
 On x86-64, the tracer also restarts a shortened `getrandom` or read of `/dev/urandom` or `/dev/zero`, whose bytes can be read again.
 
-**Test.** `tests/cases/read_effects/short_write_with_concurrent_reads.sh`, `tests/cases/read_effects/short_read_of_reopened_device.sh`, `tests/cases/read_effects/short_send_on_standard_output.sh`.
+**Test.** `tests/e2e/safety/test_interrupted_calls.py`.

@@ -10,4 +10,4 @@
 the stack of an Open MPI rank that broadcasts over TCP, so a process whose TCP traffic can account for the bytes is exempt. Its
 writes can still be short, as can one large write among many small ones: /proc has no count for each descriptor.
 
-**Test.** `tests/cases/read_effects/short_write_to_terminal.sh`, `tests/cases/read_effects/terminal_hides_stacks_of_tcp_sender.sh`.
+**Test.** `tests/e2e/safety/test_interrupted_calls.py`.

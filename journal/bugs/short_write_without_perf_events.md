@@ -8,4 +8,4 @@
 
 **Fix.** `TransferHistory` forbids an interrupt for 1 s and 20 ms of CPU time after a possible transfer. A first version required a sleep, but a write does not sleep while its reader keeps up. Cost: such a thread is read in its sleep, or fails with `ETIMEDOUT`.
 
-**Test.** `tests/cases/read_effects/short_write_without_perf_events.sh`, `tests/cases/read_effects/short_write_with_blocked_signals.sh`, `tests/cases/read_effects/short_write_after_sleep.sh`, `tests/cases/read_effects/short_transfer_without_sleep.sh`, `tests/cases/read_effects/write_without_sleep_forbids_interrupt.sh`.
+**Test.** `tests/e2e/safety/test_interrupted_calls.py`, `tests/cases/read_effects/short_write_with_blocked_signals.sh`, `tests/e2e/safety/test_interrupted_calls.py`.

@@ -9,4 +9,4 @@
 **Fix.** A call whose stack pointer and arguments were last seen with a long timeout keeps that class. A node server that first sees
 the call after such a stop cannot know the original timeout.
 
-**Test.** `tests/cases/leases/stop_makes_rank_ambiguous_for_resume.sh`, `tests/cases/read_effects/registers_read_makes_rank_ambiguous.sh`.
+**Test.** `tests/cases/leases/stop_makes_rank_ambiguous_for_resume.sh`, `tests/unit/provider/process/disturbance_test.cpp`.

@@ -7,6 +7,8 @@
 **Cause.** Linux passes over a stopped thread. Only [a sleeping main thread](read_diverts_handled_signal.md) is spared the
 stop.
 
-**Fix.** None.
+**Fix in 0.4.0.** None.
 
-**Test.** `tests/cases/read_effects/stop_of_running_thread_diverts_signal.sh`, an expected failure.
+**Since then.** See [completing calls](../completing-calls.md).
+
+**Test.** `tests/cases/read_effects/stop_of_running_thread_diverts_signal.sh`.

@@ -7,6 +7,8 @@
 **Cause.** Linux does not discard an ignored signal while the main thread is traced. Only [a sleeping main
 thread](ignored_signal_interrupts_other_thread.md) is spared the stop.
 
-**Fix.** None.
+**Fix in 0.4.0.** None.
 
-**Test.** `tests/cases/read_effects/stop_of_running_thread_interrupts_other_thread.sh`, an expected failure.
+**Since then.** See [completing calls](../completing-calls.md).
+
+**Test.** `tests/cases/read_effects/stop_of_running_thread_interrupts_other_thread.sh`.

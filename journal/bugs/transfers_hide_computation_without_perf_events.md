@@ -7,6 +7,8 @@
 **Cause.** An interrupt [could shorten a write](write_without_sleep_forbids_interrupt.md), so a thread is read only while it
 sleeps.
 
-**Fix.** None.
+**Fix in 0.4.0.** None.
 
-**Test.** `tests/cases/read_effects/transfers_hide_computation_without_perf_events.sh`, an expected failure.
+**Since then.** See [completing calls](../completing-calls.md).
+
+**Test.** `tests/cases/read_effects/transfers_hide_computation_without_perf_events.sh`.

@@ -6,7 +6,7 @@
 
 **Cause.** Its stop is refused, because it [can divert a signal](read_diverts_handled_signal.md), as it did in 5760c04.
 
-**Fix.** None is possible without that harm. A sleeping thread's callee-saved registers are only on its kernel stack.
+**Fix in 0.4.0.** None is possible without that harm. A sleeping thread's callee-saved registers are only on its kernel stack.
 
 - /proc shows only the call's arguments.
 - An unprivileged perf event samples only user mode.
@@ -16,4 +16,6 @@
 
 A `stop` gives all variables.
 
-**Test.** `tests/cases/read_effects/variables_unavailable_with_signal_handler.sh`, an expected failure.
+**Since then.** See [completing calls](../completing-calls.md).
+
+**Test.** `tests/cases/read_effects/variables_unavailable_with_signal_handler.sh`.

@@ -60,7 +60,7 @@ struct FinishedCall : SystemCall {
 // Returns the call whose result the thread is about to receive. A call of a 32-bit thread is returned only
 // after EINTR, and only for restart_system_call.
 std::optional<FinishedCall> find_finished_call(pid_t thread_id, const UserRegisters& registers);
-// Makes the thread repeat `call`, which has failed with EINTR, unless a signal handler runs first.
+// Makes the thread repeat `call`, which has had no effect, unless a signal handler runs first.
 // `has_handled_signal` tells whether one is pending.
 void restart_system_call(pid_t thread_id, const UserRegisters& registers, const SystemCall& call,
                          bool has_handled_signal);

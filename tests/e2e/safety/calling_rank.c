@@ -1,7 +1,7 @@
 // Usage: calling_rank CALL COUNTER_FILE BYTE_COUNT [OPTION]
 // Alternates computation with CALL, which a ptrace stop would end early. A child process is the peer of a
 // transfer, and checks every byte. OPTION is one of:
-//   seccomp    Any other call that moves data kills the process.
+//   seccomp    `write`, `sendto` and restart_syscall kill the process.
 //   execve     SIGUSR2 makes a second thread replace the program with `sleep`.
 // SIGUSR1 has a handler, and SIGPWR is ignored.
 #define _GNU_SOURCE
@@ -116,6 +116,7 @@ static int make_wait(void) {
   if (is_call("sigtimedwait")) return sigtimedwait(&no_signals, NULL, &timeout) < 0 && errno == EAGAIN;
   if (is_call("semtimedop")) return semtimedop(semaphore, &decrement, 1, &timeout) < 0 && errno == EAGAIN;
   if (is_call("timed_socket")) return read(descriptors[0], buffer, 1) < 0 && errno == EAGAIN;
+  if (is_call("nanosleep")) return nanosleep(&(struct timespec){0, 1000}, NULL) == 0;
   if (is_call("tcdrain")) return tcdrain(descriptors[0]) == 0;
   // These short counts are normal, and a remainder would block or merge two datagrams.
   if (is_call("short_pipe")) return write(pipe_ends[1], "x", 1) == 1 && read(pipe_ends[0], buffer, size) == 1;

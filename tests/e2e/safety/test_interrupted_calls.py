@@ -31,7 +31,7 @@ CALLS = [
     *("write_pipe", "write_unix", "write_tcp", "write_terminal", "writev", "pwritev2", "send", "sendmsg"),
     *("sendmmsg", "sendfile", "splice", "recv_unix", "recv_tcp", "recvmsg", "recvmmsg"),
     *("read_zero", "readv_zero", "getrandom", "writev seccomp", "sendmsg seccomp"),
-    *("epoll_wait", "sigtimedwait", "semtimedop", "timed_socket", "tcdrain"),
+    *("epoll_wait", "sigtimedwait", "semtimedop", "timed_socket", "tcdrain", "nanosleep seccomp"),
     *("short_pipe", "short_datagram", "short_sendfile"),
 ]
 READ_COUNT = 20 if "TGFS_TEST_GUEST" in os.environ else 100

@@ -38,6 +38,7 @@ using Data = TransferType::Data;
 
 constexpr int64_t kMaxByteCount = 0x7ffff000;  // Of one call.
 constexpr int64_t kRestartResult = -512;       // -ERESTARTSYS
+constexpr int64_t kContinueResult = -516;  // -ERESTART_RESTARTBLOCK
 constexpr int kCallStopStatus = SIGTRAP | 0x80;
 // Below the red zone, where the kernel would put a signal frame.
 constexpr uint64_t kScratchOffset = 256;
@@ -194,8 +195,12 @@ std::optional<CallCompletion> CallCompletion::repair_call(pid_t thread_id,
                                                           int signal_number) {
   auto call = arch::find_finished_call(thread_id, registers);
   if (!call) return std::nullopt;
+  // A filter may refuse the restart_syscall with which the kernel continues a timed sleep. A sleep that an
+  // interrupt hits has only just begun.
+  const bool repeats_sleep = call->result == kContinueResult && signal_number == 0 &&
+                             read_tracee_status(thread_id).value_or(ThreadStatus()).has_seccomp_filter;
   // EINTR means that the call has had no effect, except from `close`.
-  if (call->result == -EINTR && call->number != SYS_close)
+  if (repeats_sleep || (call->result == -EINTR && call->number != SYS_close))
     arch::restart_system_call(thread_id, registers, *call,
                               PendingSignals(thread_id, signal_number).has_handler);
   const auto* type = std::ranges::find(kTransferTypes, call->number, &TransferType::number);

@@ -155,27 +155,31 @@ Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid
     const TimePoint attempt_deadline = attempt == 0 && count > 1 && count <= kMaxConcurrentTracerCount
                                            ? std::min(deadline, Clock::now() + kSharedTracerTimeout)
                                            : deadline;
+    // A thread that wakes often has its snapshot last and its check first.
+    std::array<std::vector<SnapshotTaker*>, 2> phases;
+    for (auto& [id, taker] : takers) phases[wakeup_counts[&taker] > 0 ? 1 : 0].push_back(&taker);
+    std::ranges::sort(phases[1], {}, [&](const SnapshotTaker* taker) { return wakeup_counts[taker]; });
     std::vector<SnapshotTaker*> paused;
-    const auto pause_thread = [&](size_t index) -> StepTask<Status> {
-      SnapshotTaker& taker = std::next(takers.begin(), static_cast<ptrdiff_t>(index))->second;
-      taker.options = {.needs_stop = true,
-                       .awaits_wakeup = wakeup_counts[&taker] >= kMaxWakeupCount,
-                       .has_concurrent_stops = attempt > 0 && count > 1,
-                       .deadline = attempt_deadline};
-      auto task = taker.take_snapshot();
-      while (const NextStep time = task.advance()) co_yield *time;
-      co_return ignore_exit(task.take_result().map([&] { paused.push_back(&taker); }));
-    };
-    // A thread that fails to stop must wait for the exit of its tracer, so later attempts share none.
-    Status status = run_concurrently(count, attempt == 0 ? SIZE_MAX : kMaxConcurrentTracerCount, pause_thread)
-                        .take_result();
-    const bool is_consistent = status && add_threads() == count && read();
-    bool is_paused = status.has_value();
-    for (SnapshotTaker* taker : paused) {
-      const bool has_run = !taker->is_still_paused();
-      is_paused &= !has_run;
-      wakeup_counts[taker] += has_run ? 1 : 0;
+    Status status;
+    for (const auto& phase : phases) {
+      const auto pause_thread = [&](size_t index) -> StepTask<Status> {
+        SnapshotTaker& taker = *phase[index];
+        taker.options = {.needs_stop = true,
+                         .awaits_wakeup = wakeup_counts[&taker] >= kMaxWakeupCount,
+                         .has_concurrent_stops = attempt > 0 && count > 1,
+                         .deadline = attempt_deadline};
+        auto task = taker.take_snapshot();
+        while (const NextStep time = task.advance()) co_yield *time;
+        co_return ignore_exit(task.take_result().map([&] { paused.push_back(&taker); }));
+      };
+      // A thread that fails to stop must wait for the exit of its tracer, so later attempts share none.
+      const size_t max_count = attempt == 0 ? SIZE_MAX : kMaxConcurrentTracerCount;
+      if (status) status = run_concurrently(phase.size(), max_count, pause_thread).take_result();
     }
+    const bool is_consistent = status && add_threads() == count && read();
+    const auto woken = std::find_if_not(paused.rbegin(), paused.rend(), std::mem_fn(&SnapshotTaker::is_still_paused));
+    if (woken != paused.rend() && !(*woken)->user_registers) ++wakeup_counts[*woken];
+    const bool is_paused = status && woken == paused.rend();
     pause_count += is_paused ? 1 : 0;
     for (SnapshotTaker* taker : paused) taker->advance_release();
     for (SnapshotTaker* taker : paused) run_steps([&] { return taker->advance_release(); });

@@ -135,7 +135,8 @@ Result<bool> SnapshotTaker::start_attempt() {
   snapshot = {thread_id_};
   user_registers.reset();
   thread.state = 'R';
-  const bool uses_timer = !stays_in_kernel();
+  // The timer rarely fires in a thread that runs only briefly.
+  const bool uses_timer = !(options.awaits_wakeup && arch::kCanAlwaysCompleteCalls) && !stays_in_kernel();
   // Arming the timer is harmless in any state, so a thread that was running needs no check first.
   if (uses_timer && record->was_sampled && request_sample()) return false;
   const auto status = read_thread_status(process_, thread_id_);

@@ -41,6 +41,7 @@ std::optional<ThreadStatus> parse_thread_status(std::string_view text) {
   status.blocked_signals = parse_leading_number(take_field("\nSigBlk:\t"), 16);
   status.ignored_signals = parse_leading_number(take_field("\nSigIgn:\t"), 16);
   status.caught_signals = parse_leading_number(take_field("\nSigCgt:\t"), 16);
+  status.has_seccomp_filter = take_field("\nSeccomp:\t") == "2";
   status.sleep_count = parse_leading_number(take_field("\nvoluntary_ctxt_switches:\t"));
   status.preemption_count = parse_leading_number(take_field("\nnonvoluntary_ctxt_switches:\t"));
   return status;

@@ -20,6 +20,7 @@ struct ThreadStatus {
   uint64_t ignored_signals = 0;
   uint64_t caught_signals = 0;
   bool has_tgfs_name = false;
+  bool has_seccomp_filter = false;
 
   bool operator==(const ThreadStatus&) const = default;
   bool has_exited() const { return state == 'Z' || state == 'X'; }

@@ -105,7 +105,7 @@ class Tracee : private StopRequest {
   }
 
   void advance(TimePoint now, bool is_check_due) {
-    if (may_stop()) poll_stop();
+    if (may_stop() && (is_check_due || !is_bystander_ || needs_tracer())) poll_stop();
     if (state == State::kWaiting && !timer && !is_interrupted_) interrupt_if_running();
     if (state == State::kWaiting && is_check_due) check_progress();
     if (is_released) cancel_unless_pending();
@@ -156,8 +156,13 @@ class Tracee : private StopRequest {
     state = State::kEnding;
     if (!result.is_group_stop)
       completion_ = CallCompletion::repair_call(thread_id, result.registers, intercepted_signal_);
-    if (!completion_) return detach(intercepted_signal_);
-    state = State::kEnded;
+    if (completion_) {
+      state = State::kEnded;
+    } else if (is_bystander_ && intercepted_signal_ != 0) {
+      ptrace(PTRACE_CONT, thread_id, nullptr, intptr_t{intercepted_signal_});  // Another signal may follow.
+    } else {
+      detach(intercepted_signal_);
+    }
   }
 
   bool is_abandoned() const { return state == State::kEnding && !is_bystander_; }
@@ -435,7 +440,7 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
 
   void complete_calls() {
     // The close of a timer takes long enough for a signal to stop its abandoned thread.
-    for (Tracee& tracee : tracees_) tracee.advance(Clock::now(), /*is_check_due=*/false);
+    for (Tracee& tracee : tracees_) tracee.advance(Clock::now(), /*is_check_due=*/true);
     if (std::ranges::none_of(tracees_, &Tracee::needs_tracer)) return;
     has_ended = true;
     end_polling_rounds();
@@ -446,7 +451,7 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
       // The descriptors are the node server's, and would keep its connections and locks.
       if (std::exchange(is_orphaned_, false)) closefrom(0);
       const TimePoint now = Clock::now();
-      for (Tracee& tracee : tracees_) tracee.advance(now, /*is_check_due=*/false);
+      for (Tracee& tracee : tracees_) tracee.advance(now, /*is_check_due=*/true);
       // SIGKILL may follow, which would leave the threads with the registers of a remainder.
       if (is_terminating_) std::ranges::for_each(tracees_, &Tracee::cancel_completion);
       release_unknown_threads();

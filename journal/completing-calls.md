@@ -1,0 +1,68 @@
+# Completing the calls that a read interrupts
+
+## Problem
+
+Without perf events, the only way to a running thread's registers is `PTRACE_INTERRUPT`, which ends a transfer with a short count.
+45240b1 [guessed](stopping-threads.md) from `/proc/PID/io`, descriptors, socket wake-ups, terminal times and children whether a thread
+was in one. That took 862 lines in four modules. It still shortened `sendfile` and writes to a terminal, and it refused the stacks of
+ranks that log or write. Stops of sleeping threads had four more faults, and a rule against each.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| More rules | `/proc` counts a `sendfile` exactly as a `read` and a `write`, so no rule separates them. |
+| Never interrupt | Spinning ranks have no stacks on Debian, Ubuntu and Docker. |
+| Only interrupts, and no signal from the timer | Not built. It would delete about 100 more lines, but give every Python job the races below. |
+| The tracer moves the bytes through `pidfd_getfd` | Not built. It needs Linux 5.6, delays the socket's close, and the thread takes no signal meanwhile. |
+| Code in the target that adds the two counts | Not built. It alone survives `SIGKILL` of the tracer, but writes to the job's text and breaks unwinding. |
+| **The thread repeats the call for the remainder, under its tracer** | Chosen. The same call number passes any seccomp filter that passed the first part. |
+
+A short count is also the normal result of many calls. So `call_completion.cpp` completes only calls whose remainder either ends at once
+or would have blocked anyway: not a `read` of a pipe, `MSG_WAITALL` on datagrams, or `sendfile` into a pipe.
+
+Sleeping threads are never woken. A stop is provably harmless only for a single thread without handlers in `pause` or `wait`, which
+no MPI or Python rank is. The price is the register variables of optimized code, until a `stop`. clang's unoptimized variables are based on
+the frame pointer, which the unwinder now derives from the frame's address.
+
+## What failed
+
+- **`tgfs down` killed the tracer,** as it kills every process of its session. The program then got only the remainder's count, and sent
+  2,922 blocks at wrong offsets. `down` and the reaper now leave tracers alone. Slurm kills a step's processes, so there the agent first sends
+  `SIGTERM`, at which the tracer ends the call with the right count. That path of the agent has no test under Slurm.
+- **The tracer shared a mutex with the node server,** with a timer to escape from it. A completion can't be abandoned like that, so the shared
+  record is now atomic, and the timer is gone.
+- **Deleting the rule about children exposed other threads.** Linux queues an ignored `SIGCHLD` for a traced thread, and wakes another thread
+  for it. The test is a Python rank that forks 100 children a second beside a blocked `write`, under reads of `progress`:
+
+  | version | short writes in 100 reads |
+  | --- | --- |
+  | Also seize the threads that are running or in a call that can end | 40 |
+  | The stopped thread resumes only after the woken one has taken the signal | 19 |
+  | Seize all threads: one that waits for the GIL starts its `write` during the stop | 9 |
+  | No new seizure until the thread has run since the last stop, and a pipe's remainder continues without a visible signal | 0 |
+
+  A thread that has not yet left its previous stop has a pending-signal flag, so Linux wakes another thread, and the first then takes the signal.
+- **Giving up on a thread that has gone to sleep** coincided with the exit of the child that it had just forked. With children, the tracer now waits 5 ms.
+- **aarch64 overwrites `x0`.** `/proc/PID/syscall` shows the kernel's copy once the tracer sets `NT_ARM_SYSTEM_CALL`. Under QEMU with Debian's 6.1.170,
+  21 calls had no early return in 30 reads each. On its 6.1.197 the same program shortened up to 27 of 30, and used the result as the descriptor:
+  `system_call_set` there copies `x0` over the kernel's copy, except at a system-call exit, which needs an earlier stop. No interface is left.
+  So a first argument that equals the result counts as unknown, and aarch64 keeps one rule: 3 ms of CPU time without a sleep.
+- **A stop by the timer is not always in user mode.** Under QEMU its signal arrived after the next call had begun, so every stop is repaired.
+- **A global behind a pointer** needs all threads paused. With three threads that wake each millisecond among 63, waiting for each to run took 1.9 s,
+  because the timer rarely fires in them. They now have their snapshot last and their check first, and are interrupted when seen running:
+  130-180 ms on an overloaded host, against 18-28 ms when they were stopped in their sleep. Spinning in the tracer to see them run gained nothing.
+
+## What no design removes
+
+[The benchmark](../docs/benchmarks.md#disturbance) has the rates.
+
+- **A diverted signal.** `wants_signal` in Linux passes over a thread in any ptrace stop. A consistent copy of Python frames or variables needs that thread
+  not to run, and without perf events so do its registers. The benchmark's handler runs in the other thread for about one signal in each
+  millisecond of stop, and never under samples. Moving the signal back is not exact: `siginfo` does not tell a timer or `SIGIO` for one thread
+  from one for the process. `registers` now comes from a sample.
+- **An ignored signal at the detach.** The check for a pending signal and `PTRACE_DETACH` are two calls, and no request makes them one.
+- **The elapsed part of a timeout** is on the kernel stack, and `/proc/timer_list` needs root.
+- **`SIGKILL` of the tracer.** Any call overwrites the result register, so only code in the target could add the first count.
+- **The bias of samples** at `kernel.perf_event_paranoid` 2: the kernel refuses an event that fires in it. An interrupt has no bias, but would give
+  every read of a stack the races above. So `status` names the bias.
