@@ -47,7 +47,7 @@ the frame pointer, which the unwinder now derives from the frame's address.
 - **aarch64 overwrites `x0`.** `/proc/PID/syscall` shows the kernel's copy once the tracer sets `NT_ARM_SYSTEM_CALL`. Under QEMU with Debian's 6.1.170,
   21 calls had no early return in 30 reads each. On its 6.1.197 the same program shortened up to 27 of 30, and used the result as the descriptor:
   `system_call_set` there copies `x0` over the kernel's copy, except at a system-call exit, which needs an earlier stop. No interface is left.
-  So a first argument that equals the result counts as unknown, and aarch64 keeps one rule: 3 ms of CPU time without a sleep.
+  So a first argument that equals the result counts as unknown, and aarch64 keeps one rule: 20 ms of CPU time without a sleep.
 - **A stop by the timer is not always in user mode.** Under QEMU its signal arrived after the next call had begun, so every stop is repaired.
 - **A global behind a pointer** needs all threads paused. With three threads that wake each millisecond among 63, waiting for each to run took 1.9 s,
   because the timer rarely fires in them. They now have their snapshot last and their check first, and are interrupted when seen running:
@@ -58,8 +58,8 @@ the frame pointer, which the unwinder now derives from the frame's address.
 [The benchmark](../docs/benchmarks.md#disturbance) has the rates.
 
 - **A diverted signal.** `wants_signal` in Linux passes over a thread in any ptrace stop. A consistent copy of Python frames or variables needs that thread
-  not to run, and without perf events so do its registers. The benchmark's handler runs in the other thread for about one signal in each
-  millisecond of stop, and never under samples. Moving the signal back is not exact: `siginfo` does not tell a timer or `SIGIO` for one thread
+  not to run, and without perf events so do its registers. At 1,000 signals a second, the benchmark's handler ran in the other thread
+  in 28-59% of the reads with a stop (45240b1: 31-33%), and never under samples. Moving the signal back is not exact: `siginfo` does not tell a timer or `SIGIO` for one thread
   from one for the process. `registers` now comes from a sample.
 - **An ignored signal at the detach.** The check for a pending signal and `PTRACE_DETACH` are two calls, and no request makes them one.
 - **The elapsed part of a timeout** is on the kernel stack, and `/proc/timer_list` needs root.

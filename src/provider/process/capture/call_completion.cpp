@@ -38,7 +38,7 @@ using Data = TransferType::Data;
 
 constexpr int64_t kMaxByteCount = 0x7ffff000;  // Of one call.
 constexpr int64_t kRestartResult = -512;       // -ERESTARTSYS
-constexpr int64_t kContinueResult = -516;  // -ERESTART_RESTARTBLOCK
+constexpr int64_t kContinueResult = -516;      // -ERESTART_RESTARTBLOCK
 constexpr int kCallStopStatus = SIGTRAP | 0x80;
 // Below the red zone, where the kernel would put a signal frame.
 constexpr uint64_t kScratchOffset = 256;

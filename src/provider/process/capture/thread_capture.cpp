@@ -177,7 +177,8 @@ Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid
       if (status) status = run_concurrently(phase.size(), max_count, pause_thread).take_result();
     }
     const bool is_consistent = status && add_threads() == count && read();
-    const auto woken = std::find_if_not(paused.rbegin(), paused.rend(), std::mem_fn(&SnapshotTaker::is_still_paused));
+    const auto woken =
+        std::find_if_not(paused.rbegin(), paused.rend(), std::mem_fn(&SnapshotTaker::is_still_paused));
     if (woken != paused.rend() && !(*woken)->user_registers) ++wakeup_counts[*woken];
     const bool is_paused = status && woken == paused.rend();
     pause_count += is_paused ? 1 : 0;

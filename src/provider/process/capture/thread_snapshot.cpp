@@ -35,7 +35,7 @@ constexpr Duration kSamplePollInterval = 60us;
 constexpr Duration kMaxKernelCpuTime = 50ms;
 constexpr Duration kMaxAwaitedSleep = 5ms;
 // A thread in a blocking transfer sleeps more often.
-constexpr Duration kMinCpuTimeWithoutSleep = 3ms;
+constexpr Duration kMinCpuTimeWithoutSleep = 20ms;
 // How often a running thread's signal mask is read before the timer first sends it a signal.
 constexpr uint64_t kMinMaskObservationCount = 16;
 
