@@ -22,7 +22,7 @@ The guard page also makes the kernel's size exceed every offset, so each `sendfi
 the real size, because the kernel does not store a reply that an invalidation has overtaken. No kernel version is tested for.
 
 What remains follows from the kernel's single size for an inode. `SEEK_END` returns that size, so the real one must be stored, which
-truncates the guard page. `O_APPEND` takes its position from it, so a writer cannot have the page. The kernel then answers a
+truncates the guard page. `O_APPEND` takes its position from it, so such a writer cannot have the page. The kernel then answers a
 `sendfile` at the end without a request. With `FUSE_CAP_AUTO_INVAL_DATA`, each `fstat` refreshes the size and the pages. Reclaim
 can also drop the guard page, with the same effect. A generated file refuses `SEEK_END` instead, as most of `/proc` does.
 

@@ -201,10 +201,11 @@ def check_transfers(source, offset, expected):
 
 
 @pytest.mark.parametrize("size", [0, 6, 4096, 9000])
-def test_sendfile_and_splice_are_current_or_refused(export, mounted, size):
+@pytest.mark.parametrize("mode", ["rb", "r+b"])
+def test_sendfile_and_splice_are_current_or_refused(export, mounted, size, mode):
     for prepare in (lambda _: None, os.fstat, lambda source: os.read(source, 1 << 16)):
         (export / "file").write_bytes(b"a" * size)
-        with (mounted / "file").open("rb", buffering=0) as source:
+        with (mounted / "file").open(mode, buffering=0) as source:
             for content in (b"a" * size, b"b" * size, b"b" * size + b"appended", b"c"):
                 prepare(source.fileno())
                 (export / "file").write_bytes(content)
@@ -221,9 +222,10 @@ def test_sendfile_of_a_result_is_current_or_refused(node):
             check_transfers(source.fileno(), offset, content[offset:])
 
 
-def test_private_mapping_has_the_content_at_its_call(export, mounted):
+@pytest.mark.parametrize("mode", ["rb", "r+b"])
+def test_private_mapping_has_the_content_at_its_call(export, mounted, mode):
     (export / "file").touch()
-    with (mounted / "file").open("rb") as source:
+    with (mounted / "file").open(mode) as source:
         for content in (b"a" * 9000, b"b" * 9000, b"c" * 500_000, b"d"):
             (export / "file").write_bytes(content)
             with raises_errno(errno.ENODEV):

@@ -24,7 +24,9 @@ void guard_cache(MountState& state, Inode& inode, int flags) {
   if (inode.status.size) fuse_lowlevel_notify_inval_inode(state.session, inode.id, is_only_open ? 0 : -1, 0);
   if (!is_only_open) return;
   inode.cache_access = CacheAccess::kRefused;
-  if (is_opened_for_writing(flags)) return;
+  if ((flags & O_ACCMODE) == O_WRONLY ||
+      (is_opened_for_writing(flags) && (flags & (O_APPEND | O_TRUNC)) != 0))
+    return;
   char byte = 0;
   fuse_bufvec page{.count = 1, .buf = {{.size = 1, .mem = &byte}}};
   if (fuse_lowlevel_notify_store(state.session, inode.id, kGuardOffset, &page, FUSE_BUF_NO_SPLICE) == 0 &&
@@ -46,15 +48,16 @@ void end_guard(Inode& inode) {
 
 void check_cache_read(fuse_req_t request, const InodePointer& inode, std::function<void()> on_allowed) {
   MountState& state = get_state(request);
-  if (inode->cache_access == CacheAccess::kAllowed) return on_allowed();
-  if (inode->cache_access == CacheAccess::kRefused ||
-      fuse_lowlevel_notify_retrieve(state.session, inode->id, 1, kGuardOffset, request) != 0)
-    return reply_status(request, make_error(EINVAL, ""));
-  state.guard_checks[request] = [request, inode, on_allowed = std::move(on_allowed)](bool has_page) {
-    if (has_page) return reply_status(request, make_error(EINVAL, ""));
-    end_guard(*inode);
+  const auto finish = [request, inode, on_allowed = std::move(on_allowed)](bool is_refused) {
+    if (is_refused) return reply_status(request, make_error(EINVAL, ""));
+    end_guard(*inode);  // A short read sets the kernel's size.
     on_allowed();
   };
+  if (inode->cache_access != CacheAccess::kGuarded)
+    return finish(inode->cache_access == CacheAccess::kRefused);
+  if (fuse_lowlevel_notify_retrieve(state.session, inode->id, 1, kGuardOffset, request) != 0)
+    return finish(true);
+  state.guard_checks[request] = finish;
 }
 
 void add_cache_guard_operations(fuse_lowlevel_ops& operations) {

@@ -14,8 +14,8 @@ namespace tgfs::fuse {
 // For the kernel's inode of a generated file, from its lookup on. sendfile copies nothing at size 0.
 inline constexpr off_t kGeneratedInodeSize = 4096;
 
-// Call this before the reply to each open. A writer gets no guard page, because the kernel derives the
-// position of an append from the size.
+// Call this before the reply to each open. With O_APPEND or O_TRUNC, which use the kernel's size, a writer
+// gets no guard page, and every read into the cache is refused.
 void guard_cache(MountState& state, Inode& inode, int flags);
 
 // Call this before a reply with attributes. If the kernel's size is nominal, that reply does not change it.
