@@ -48,7 +48,8 @@ enum class OperationKind : uint8_t {
 inline constexpr int64_t kAnyTag = -1;
 inline constexpr std::string_view kForeignGroupReason = "the communicator joins two groups or two jobs";
 // Ends `Communication::unknown_reason` if an unknown operation may be on such a communicator.
-inline constexpr std::string_view kIntercommunicatorSuffix = ", and the rank has an intercommunicator";
+inline constexpr std::string_view kIntercommunicatorSuffix =
+    ", and a communicator joins two groups or two jobs";
 
 // An empty field is unknown, or does not apply to the kind.
 struct Operation {

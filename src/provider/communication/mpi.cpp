@@ -119,7 +119,7 @@ evidence::Communication read_one_pass(MpiLibrary& library, const std::optional<M
   if (state->requests.size() >= kMaxRequestCount)
     state->unknown_reason = fmt::format("only the first {} operations were read", kMaxRequestCount);
   apply_call(*state, call);
-  if (state->has_intercommunicator && !state->argument_group && !state->unknown_reason.empty())
+  if (state->has_foreign_group && !state->argument_group && !state->unknown_reason.empty())
     state->unknown_reason += evidence::kIntercommunicatorSuffix;
   for (Request& request : state->requests) {
     if (!is_readable) request.unknown_reason = state->unknown_reason;

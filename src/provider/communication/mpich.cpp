@@ -57,6 +57,11 @@ class MpichReader {
       for (const UcxMessage& message : list_unmatched_ucx_messages(memory_, worker, kMaxRequestCount))
         add_ucx_message(OperationKind::kUnmatched, message);
     }
+    // An unread request may be on any communicator, such as a merged one with the processes of another job.
+    if (!state_.unknown_reason.empty()) {
+      for (const auto& [context, communicator] : communicators_)
+        state_.has_foreign_group |= context % kContextSuffixCount == 0 && !get_group(context);
+    }
     return memory_.get_status().map([this] { return std::move(state_); });
   }
 
@@ -90,7 +95,7 @@ class MpichReader {
       communicators.push_back(world_ + index * layout_.communicator_bytes);
     for (const uint64_t communicator : communicators) {
       if (memory_.read_int(communicator + layout_.communicator_kind) != 0) {
-        state_.has_intercommunicator = true;
+        state_.has_foreign_group = true;
         continue;
       }
       communicators_[read_context(communicator)] = communicator;
@@ -168,7 +173,7 @@ class MpichReader {
     request.group = get_group(context);
     if (!request.group) {
       const bool is_freed =
-          !state_.has_intercommunicator && !communicators_.contains(context - context % kContextSuffixCount);
+          !state_.has_foreign_group && !communicators_.contains(context - context % kContextSuffixCount);
       request.unknown_reason = is_freed ? "the communicator has been freed" : kForeignGroupReason;
     }
     memory_.require(!request.group || request.peer < request.group->size, "a request");

@@ -49,7 +49,7 @@ struct State {
   GroupPointer argument_group;  // The one whose handle the caller has passed.
   // A collective may run on communicators of the library's own, whose ranks differ from the program's.
   bool has_internal_groups = false;
-  bool has_intercommunicator = false;
+  bool has_foreign_group = false;
   bool has_probe_requests = false;  // A blocking probe is among `requests`.
 };
 
