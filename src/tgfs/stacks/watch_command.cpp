@@ -52,12 +52,21 @@ class Watcher {
   }
 
  private:
-  // A step that only awaits a signal may be a placeholder that the batch script will end. The script's own
-  // commands then count as a further step.
+  // A step that only awaits a signal may be a placeholder that the batch script will end.
+  static bool is_placeholder(const JobMonitor& monitor) {
+    return monitor.has_response() && monitor.get_diagnosis().awaits_only_signals;
+  }
+
+  bool has_main_step() const {
+    return std::ranges::any_of(monitors_, [](const auto& entry) {
+      return entry.first != kScriptName && !is_placeholder(entry.second);
+    });
+  }
+
+  // Beside a placeholder, the script's own commands count as a further step.
   bool needs_script(const WatchTarget::Listing& listing) {
     const bool has_placeholder = std::ranges::any_of(monitors_, [&](const auto& entry) {
-      return listing.jobs.contains(entry.first) && entry.second.has_response() &&
-             entry.second.get_diagnosis().awaits_only_signals;
+      return listing.jobs.contains(entry.first) && is_placeholder(entry.second);
     });
     if (!target_.has_all_steps() || !has_placeholder) return false;
     if (!script_options_) script_options_ = target_.select_batch_script(options_);
@@ -94,7 +103,12 @@ class Watcher {
         continue;
       }
       const TimePoint time = Clock::now();
-      const Result<WindowSample> sample = monitor.take_sample();
+      Result<WindowSample> sample = monitor.take_sample();
+      // A placeholder is ended with the steps that work, so it proves nothing about a job that has such a
+      // step.
+      if (sample && sample->verdict == diagnosis::Verdict::kHung && is_placeholder(monitor) &&
+          has_main_step())
+        sample->verdict = diagnosis::Verdict::kStalled;
       const int code = sample ? 0 : sample.error().code;
       // Ranks are ambiguous while they run a subcommand. One unreadable step leaves the others watched.
       const bool is_transient =
