@@ -162,6 +162,8 @@ def check_diagnosis(session, directory, source, scenario, expected, has_perf=Tru
     assert re.fullmatch(verdict, diagnosis["verdict"])
     if culprits:
         assert diagnosis["suspects"][0]["members"] == culprits
+    if diagnosis["verdict"] == "progressing":
+        assert diagnosis["suspects"] == []
     assert bool(diagnosis["unobserved"]) == (diagnosis["verdict"] == "stalled")
     lines = source.read_text().splitlines()
     numbers = [number for number, line in enumerate(lines, 1) if line.endswith(f" at {scenario}")]
