@@ -222,6 +222,13 @@ bool ProcessObserver::is_alone(const ObservedThread& observed) const {
   });
 }
 
+bool ProcessObserver::has_other_active_thread(const ObservedThread& observed) const {
+  return std::ranges::any_of(threads_, [&](const auto& entry) {
+    const ThreadTracker& tracker = entry.second.tracker;
+    return &entry.second != &observed && tracker.has_run() && !tracker.is_mpi_service();
+  });
+}
+
 evidence::Thread ProcessObserver::describe_thread(const ObservedThread& observed) const {
   const ThreadTracker& tracker = observed.tracker;
   const bool is_main = &observed == &threads_.at(main_thread_id_);
@@ -229,7 +236,8 @@ evidence::Thread ProcessObserver::describe_thread(const ObservedThread& observed
   const bool owns_pages =
       pages_ && context.is_alone && tracker.has_run() && (is_main || !tracker.is_library_thread());
   // An interpreter changes its heap without any progress, and its variables are in the samples.
-  const bool owns_words = owns_pages && !has_interpreter_;
+  const bool owns_words =
+      owns_pages && (!has_interpreter_ || (!tracker.is_interpreting() && !has_other_active_thread(observed)));
   if (owns_words) context.global_counters = pages_->global_values.list_counters(kMinWordChangeCount);
   evidence::Thread thread = tracker.describe_thread(context);
   if (!pages_ || thread.activity == Activity::kUnknown) return thread;
@@ -302,11 +310,7 @@ evidence::Evidence ProcessObserver::describe_process() const {
   if (pages_ && pages_->has_shared_change && main_thread.tracker.has_run())
     evidence.traffic =
         pages_->shared_round_count > 1 && is_alone(main_thread) ? Volume::kBulk : Volume::kLittle;
-  const bool has_other_sender = is_child_ || std::ranges::any_of(threads_, [&](const auto& entry) {
-                                  return entry.first != main_thread_id_ && entry.second.tracker.has_run() &&
-                                         !entry.second.tracker.is_mpi_service();
-                                });
-  const uint64_t weight = has_other_sender ? kBackgroundByteWeight : 1;
+  const uint64_t weight = is_child_ || has_other_active_thread(main_thread) ? kBackgroundByteWeight : 1;
   evidence.traffic =
       std::max(evidence.traffic, classify_volume((moved_byte_count_ + weight - 1) / weight, duration_));
   return evidence;

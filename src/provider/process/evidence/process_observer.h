@@ -40,6 +40,8 @@ class ProcessObserver {
   evidence::Thread describe_thread(const ObservedThread& observed) const;
   // Whether no thread of the program but `observed` has run.
   bool is_alone(const ObservedThread& observed) const;
+  // Also counts the threads of libraries, except those of MPI.
+  bool has_other_active_thread(const ObservedThread& observed) const;
 
   bool is_child_;
   std::map<pid_t, ObservedThread> threads_;

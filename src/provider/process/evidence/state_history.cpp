@@ -113,10 +113,9 @@ size_t ReferenceSamples::count_bytes() const {
   return word_count_ * sizeof(StateWord) + references_.size() * kNodeBytes;
 }
 
-bool RecurrenceHistory::add_sample(uint32_t round, StateSample sample) {
+void RecurrenceHistory::add_sample(uint32_t round, StateSample sample) {
   if (!first_round_) first_round_ = round;
   if (round != first_round_) ++later_sample_count_;
-  bool is_new = true;
   Position unlisted;
   Position& position = positions_.size() < kMaxDigestCount || positions_.contains(sample.position)
                            ? positions_[sample.position]
@@ -124,7 +123,6 @@ bool RecurrenceHistory::add_sample(uint32_t round, StateSample sample) {
   if (round != first_round_) ++position.sample_count;
   const auto record_match = [&](uint32_t earlier_round, Change change) {
     if (change == Change::kValues) return;
-    is_new = false;
     // Within one round, the thread may have executed nothing between two samples.
     if (earlier_round == round) return;
     position.change = std::min(position.change, change);
@@ -136,7 +134,6 @@ bool RecurrenceHistory::add_sample(uint32_t round, StateSample sample) {
   if (const auto origin = first_rounds_.find(digest); origin != first_rounds_.end())
     record_match(origin->second, Change::kNone);
   if (first_rounds_.size() < kMaxDigestCount) first_rounds_.emplace(digest, round);
-  return is_new;
 }
 
 Change RecurrenceHistory::get_change() const {

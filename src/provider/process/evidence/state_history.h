@@ -53,8 +53,8 @@ class ReferenceSamples {
 // For samples at random instructions of a computation. An endless loop returns to its earlier states.
 class RecurrenceHistory {
  public:
-  // `round` never decreases. Returns whether the state differs from all earlier ones by more than a counter.
-  bool add_sample(uint32_t round, StateSample sample);
+  // `round` never decreases.
+  void add_sample(uint32_t round, StateSample sample);
   // Returns the least change from the first half of the rounds to any recent sample, or the larger one of a
   // position with many samples.
   Change get_change() const;

@@ -22,7 +22,6 @@ constexpr size_t kMaxLibraryNameLength = 160;  // A longer one is a template tha
 constexpr uint64_t kMinBulkBytes = 4 << 10;
 constexpr uint64_t kMinBulkBytesPerSecond = 1 << 10;
 constexpr uint64_t kMaxPollingSleepMs = 1000;
-constexpr size_t kMinNewStateCount = 20;  // In one round. More than lie between two waits of a retry loop.
 // The frames of a poll also have the indexes of inner loops, which fewer changes do not tell from counters.
 constexpr uint32_t kMinPollChangeCount = 4;
 constexpr uint32_t kMinAbsentRoundCount = 3;
@@ -204,17 +203,16 @@ void ThreadTracker::add_round(uint32_t round, std::span<const ThreadSample> samp
   // The timeout of a brief sleep can be overwritten before it is read.
   timer_expiry_ = std::min(
       timer_expiry_, last_sample.time + std::chrono::milliseconds(last_sample.wait.timeout_ms.value_or(0)));
+  was_resumed_ |= last_wait_.kind == WaitKind::kStopped &&
+                  counters.schedule.cpu_time > counters_.schedule.cpu_time + kMinCpuTime;
   record_transfer(last_sample, counters);
-  has_used_cpu_ |= counters.schedule.cpu_time > counters_.schedule.cpu_time + kMinCpuTime;
   counters_ = counters;
   last_time_ = last_sample.time;
   last_round_ = round;
-  size_t new_state_count = 0;
   const uint64_t computing_count = computing_count_;
-  for (const ThreadSample& sample : samples) new_state_count += add_sample(round, sample) ? 1 : 0;
+  for (const ThreadSample& sample : samples) add_sample(round, sample);
   computing_round_count_ +=
       static_cast<double>(computing_count_ - computing_count) / static_cast<double>(samples.size());
-  has_computed_round_ |= new_state_count >= kMinNewStateCount;
 }
 
 void ThreadTracker::record_transfer(const ThreadSample& sample, const ThreadCounters& counters) {
@@ -247,13 +245,13 @@ void ThreadTracker::record_transfer(const ThreadSample& sample, const ThreadCoun
   last_wait_ = std::move(wait);
 }
 
-bool ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
+void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
   const uint32_t program_line_count = count_program_lines(sample);
   const auto call = find_call(sample, program_line_count);
   const bool is_poll = call && call->kind == CallKind::kPoll;
   if (is_poll) poll_frame_ = evidence::get_function_name(sample.lines[call->frame_index]);
   // Without its callers, the sample would seem to be in another call.
-  if (call && !sample.is_complete && first_position_) return false;
+  if (call && !sample.is_complete && first_position_) return;
   const bool is_running = sample.wait.kind == WaitKind::kNone;
   evidence::Thread thread{.index = sample.thread_index,
                           .program_frame_count = program_line_count,
@@ -302,9 +300,8 @@ bool ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
       extract_state(sample, runs_own_code ? sample.frames.size() : own_frame_count, runs_own_code);
   if (sample.is_complete && !first_position_) first_position_ = state.position;
   has_other_position_ |= sample.is_complete && state.position != first_position_;
-  bool is_new_state = false;
   if (is_computing) {
-    is_new_state = computations_.add_sample(round, std::move(state));
+    computations_.add_sample(round, std::move(state));
   } else {
     if (first_wait_positions_.empty()) first_wait_round_ = round;
     if (round == first_wait_round_) first_wait_positions_.insert(state.position);
@@ -316,14 +313,12 @@ bool ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
   if ((!is_computing && !is_waking) || (2 * computing_count_ > sample_count_ && !has_polled()) ||
       shown_thread_.frames.empty())
     shown_thread_ = std::move(thread);
-  return is_new_state;
 }
 
 Activity ThreadTracker::classify_activity(const ThreadContext& context) const {
   if (round_count_ < 2) return Activity::kUnknown;
-  // It was resumed between two samples, as by a limiter of its CPU time.
-  if (stopped_count_ == sample_count_ && has_used_cpu_)
-    return is_in_call() ? Activity::kChanges : Activity::kAdvances;
+  // A limiter of its CPU time leaves too few samples of a computation.
+  if (was_resumed_) return is_in_call() || has_polled() ? Activity::kChanges : Activity::kAdvances;
   if (!has_run() && !has_other_position_) return Activity::kIdle;
   if (blocking_call_count_ > 0 && has_other_position_) return Activity::kAdvances;
   if (is_busy()) {
@@ -336,8 +331,7 @@ Activity ThreadTracker::classify_activity(const ThreadContext& context) const {
     return change == Change::kCounter ? Activity::kChanges : Activity::kRepeats;
   }
   const uint32_t absent_round_count = last_round_ - return_round_;
-  if (has_computed_round_ ||
-      (absent_round_count >= kMinAbsentRoundCount && 4 * absent_round_count > last_round_))
+  if (absent_round_count >= kMinAbsentRoundCount && 4 * absent_round_count > last_round_)
     return Activity::kAdvances;
   const Change change = waits_.get_change(has_polled() ? kMinPollChangeCount : 1, context.global_counters);
   if (change == Change::kUnknown) return Activity::kUnknown;

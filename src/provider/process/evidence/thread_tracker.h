@@ -83,6 +83,7 @@ class ThreadTracker {
   bool has_run() const { return running_count_ > 0 || counters_.wake_count > first_counters_.wake_count; }
   bool has_polled() const { return !poll_frame_.empty(); }
   bool is_in_call() const { return blocking_call_count_ == sample_count_; }
+  bool is_interpreting() const { return is_interpreting_; }
   bool is_library_thread() const { return shown_thread_.is_library_thread; }
   // Whether an MPI library has started it for its own purposes.
   bool is_mpi_service() const { return is_mpi_service_; }
@@ -95,8 +96,7 @@ class ThreadTracker {
   size_t count_bytes() const { return computations_.count_bytes() + waits_.count_bytes(); }
 
  private:
-  // Returns whether the thread computed, in a state that no earlier sample had.
-  bool add_sample(uint32_t round, const ThreadSample& sample);
+  void add_sample(uint32_t round, const ThreadSample& sample);
   void record_transfer(const ThreadSample& sample, const ThreadCounters& counters);
   evidence::Activity classify_activity(const ThreadContext& context) const;
   bool is_busy() const { return 2 * computing_round_count_ > round_count_; }
@@ -133,9 +133,8 @@ class ThreadTracker {
   uint32_t return_round_ = 0;  // The last one with a wait at one of those positions.
   uint32_t last_round_ = 0;
   bool has_other_position_ = false;
-  bool has_computed_round_ = false;  // Most samples of one round were new states of a computation.
-  bool has_used_cpu_ = false;        // In one round, more than its samples cost.
-  bool is_interpreting_ = false;     // In its last sample.
+  bool was_resumed_ = false;      // After a round in which it was stopped.
+  bool is_interpreting_ = false;  // In its last sample.
   bool is_mpi_service_ = false;
 };
 

@@ -86,12 +86,6 @@ TEST(ThreadTrackerTest, ActivityOfEachKindOfLoop) {
          return round == 0 ? make_computing_sample(0) : make_call_sample("PMPI_Test", kFirstCallSite);
        },
        Activity::kRepeats},
-      {"computation between polls", 32,
-       [](auto round, auto index) {
-         return round == 4 ? make_computing_sample(get_result_bits(index))
-                           : make_call_sample("PMPI_Test", kFirstCallSite);
-       },
-       Activity::kAdvances},
       {"counted sleeps", 1,
        [](auto round, auto) { return make_blocked_sample("nanosleep", WaitKind::kSleep, round); },
        Activity::kChanges},
@@ -126,6 +120,13 @@ TEST(ThreadTrackerTest, ManySamplesOfOneRoundDoNotMakeAThreadBusy) {
   for (const uint32_t round : {1, 2})
     tracker.add_round(round, std::vector{make_blocked_sample("read", WaitKind::kPipe)}, {});
   EXPECT_EQ(tracker.describe_thread(kContext).activity, Activity::kRepeats);
+}
+
+TEST(ThreadTrackerTest, CpuTimeAfterAStopIsProgress) {
+  ThreadTracker tracker;
+  tracker.add_round(0, std::vector{make_blocked_sample("", WaitKind::kStopped)}, {});
+  tracker.add_round(1, std::vector{make_computing_sample(0)}, {.schedule = {std::chrono::milliseconds(20)}});
+  EXPECT_EQ(tracker.describe_thread(kContext).activity, Activity::kAdvances);
 }
 
 TEST(ThreadTrackerTest, WakesOfAThrottledWriterAreNoTransfer) {
