@@ -1,5 +1,7 @@
 # Proof of a hang
 
+The second design. [closed-wait-graph.md](closed-wait-graph.md) replaced its proofs.
+
 ## Problem
 
 Users cancel jobs on `hung`. Release 0.2.0 gave it to healthy jobs: a checkpoint inside one slow `write`, generated code, a

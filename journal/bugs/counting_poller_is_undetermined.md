@@ -4,9 +4,10 @@
 
 **Symptom.** With Open MPI, a rank that counts its calls of `MPI_Test` "runs without clear progress", so the hang is `undetermined`.
 
-**Cause.** Not confirmed. Most samples of one round may have been in the loop's own code, which `ComputationDetector` and
-`has_computed_before_poll_` take for a computation between polls.
+**Cause.** The diagnosis's own breakpoints. On 45240b1, 41 of 814 observations of such a rank had `memory_change: other`, always from the fourth read on, just after
+the breakpoints were set. With `perf_event_open` refused, 0 of 451 had. The probable path was not traced: the delay of a breakpoint at the call's return address draws the samples of
+one round out of the call, which `ComputationDetector` takes for a computation.
 
-**Fix.** None was attempted.
+**Fix.** 085f98db sets no breakpoints, and the job is `stalled`. None of 542 observations took the rank for busy or advancing.
 
-**Test.** The scenario `tested_request` in `tests/e2e/diagnosis/test_scenarios.py`, where that summary is an expected failure.
+**Test.** The scenario `tested_request` in `tests/e2e/diagnosis/test_scenarios.py`.
