@@ -16,7 +16,7 @@ namespace {
 fuse_file_info add_file(fuse_req_t request, const InodePointer& inode, int flags, OpenFilePointer file) {
   MountState& state = get_state(request);
   const pid_t thread = fuse_req_ctx(request)->pid;
-  ++state.file_counts[thread];
+  ++state.file_counts[{thread, is_opened_for_writing(flags)}];
   ++inode->open_count;
   fuse_file_info info{};
   info.fh = ++state.last_handle;
@@ -30,7 +30,17 @@ fuse_file_info add_file(fuse_req_t request, const InodePointer& inode, int flags
 void remove_file(MountState& state, uint64_t handle) {
   const auto entry = state.files.extract(handle);
   --entry.mapped().inode->open_count;
-  if (--state.file_counts.at(entry.mapped().thread) == 0) state.file_counts.erase(entry.mapped().thread);
+  const std::pair key(entry.mapped().thread, is_opened_for_writing(entry.mapped().flags));
+  if (--state.file_counts.at(key) == 0) state.file_counts.erase(key);
+}
+
+// Read-only files do not count against an open for writing, so that they cannot prevent a `resume`.
+size_t count_open_files(const MountState& state, pid_t thread, int flags) {
+  const auto get_count = [&](bool is_writable) {
+    const auto position = state.file_counts.find({thread, is_writable});
+    return position == state.file_counts.end() ? 0 : position->second;
+  };
+  return get_count(true) + (is_opened_for_writing(flags) ? 0 : get_count(false));
 }
 
 // `inode` is null for a file that the lookup did not find.
@@ -40,11 +50,10 @@ void open_path(fuse_req_t request, const std::string& path, const InodePointer& 
   MountState& state = get_state(request);
   const int flags = settings.flags;
   const pid_t thread = fuse_req_ctx(request)->pid;
-  const OpenCaller caller{
-      .lookup_duration = lookup_duration,
-      .pid = thread,
-      .open_file_count = state.file_counts.contains(thread) ? state.file_counts.at(thread) : 0,
-      .will_apply_open_flags = true};
+  const OpenCaller caller{.lookup_duration = lookup_duration,
+                          .pid = thread,
+                          .open_file_count = count_open_files(state, thread, flags),
+                          .will_apply_open_flags = true};
   const auto apply_flags = [request, settings, reply = std::move(reply)](const OpenFilePointer& file) {
     file->apply_open_flags(
         settings, make_callback<void>(request, OnInterrupt::kContinue, [reply, file] { reply(file); }));

@@ -42,7 +42,8 @@ struct MountState : std::enable_shared_from_this<MountState> {
   absl::flat_hash_map<fuse_req_t, std::function<void(bool)>> guard_checks;
   WalkTimer walk_timer;
   absl::flat_hash_map<uint64_t, FileHandle> files;
-  absl::flat_hash_map<pid_t, size_t> file_counts;  // By FileHandle::thread.
+  // By FileHandle::thread, and by whether the files are open for writing.
+  absl::flat_hash_map<std::pair<pid_t, bool>, size_t> file_counts;
   absl::flat_hash_map<uint64_t, DirectoryHandle> directories;
   uint64_t last_handle = 0;
 };

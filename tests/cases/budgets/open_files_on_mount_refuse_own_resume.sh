@@ -2,7 +2,6 @@
 # A job's 64,000 ranks are placed without a pattern. A client opens groups of stacks until it is refused, or has 16. A thread
 # with four small files open on the mount can still `resume` the job. With trigger=0 it has none open.
 # user: root
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 python3 - > workload.json << 'END'
@@ -23,4 +22,4 @@ with contextlib.suppress(OSError):
 print("open groups:", len(groups), flush=True)
 os.write(os.open("mnt/jobs/job/@all:timeout=20s/ctl", os.O_WRONLY), b"resume")
 END
-check_known_issue expect_status 0
+expect_status 0
