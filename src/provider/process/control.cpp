@@ -103,11 +103,7 @@ Status ProcessController::apply_command(const Process& process, const WriteReque
   const auto stat = process.read_stat();
   if (!stat) return forward_error(stat);
   if (stat->is_zombie()) return make_exited_error();  // The kernel accepts signals for a zombie.
-  if (kind == Command::kResume || command->signal_number == SIGCONT) {
-    return resume_process(process).map([&] {
-      if (rank != nullptr) resume_predecessors(process, *rank);
-    });
-  }
+  if (kind == Command::kResume || command->signal_number == SIGCONT) return resume_process(process);
   if (process.is_tgfs_daemon())
     return make_error(EPERM, "the process is a tgfs daemon, which takes only 'resume'");
   if (kind == Command::kKill) return send_signal(process, SIGKILL);
@@ -117,7 +113,6 @@ Status ProcessController::apply_command(const Process& process, const WriteReque
   if (!tracked) return forward_error(tracked);
   const std::lock_guard tracked_lock((*tracked)->mutex);
   std::unique_lock lock(mutex_);
-  if (rank != nullptr) (*tracked)->rank = *rank;
   StopEvent event{kind == Command::kRenew ? Event::kRenew : Event::kRelease, identity_,
                   request.open_lease_owners};
   lock.unlock();
@@ -242,21 +237,6 @@ Result<ProcessController::TrackedPointer> ProcessController::track_process(Proce
   return tracked;
 } catch (const std::system_error& error) {
   return make_error(EAGAIN, "cannot start the thread that ends stop leases: {}", error.what());
-}
-
-void ProcessController::resume_predecessors(const Process& process, const QualifiedRank& rank) {
-  std::vector<ProcessId> ids;
-  std::unique_lock lock(mutex_);
-  for (const auto& [key, tracked] : tracked_) {
-    if (key < process.get_key() && tracked->rank == rank && tracked->has_holder) ids.push_back(tracked->id);
-  }
-  lock.unlock();
-  for (const ProcessId id : ids) {
-    const auto predecessor = Process::reopen(id.key, id.inode);
-    if (!predecessor) continue;
-    const auto current = apply_table_request(**predecessor, id.key, {.is_dry_run = true});
-    if (current && !current->entry.holders.empty()) std::ignore = resume_process(**predecessor);
-  }
 }
 
 void ProcessController::poll_process(TrackedProcess& tracked) {

@@ -38,7 +38,6 @@ class ProcessController {
     TimePoint poll_time;
     bool has_lease = false;
     bool has_holder = false;
-    std::optional<QualifiedRank> rank;
   };
   using TrackedPointer = std::shared_ptr<TrackedProcess>;
 
@@ -50,9 +49,6 @@ class ProcessController {
   Status watch_lease(TrackedProcess& tracked);
   void poll_process(TrackedProcess& tracked);
 
-  // A rank can move to a descendant during its stop, so `resume` also ends the stops that older processes got
-  // as that rank.
-  void resume_predecessors(const Process& process, const QualifiedRank& rank);
   // Ends expired leases, confirms delayed stops, and forgets the processes that run again.
   void poll_processes(const std::stop_token& stop_token);
 
