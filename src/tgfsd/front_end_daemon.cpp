@@ -126,7 +126,7 @@ Status serve_clients(DaemonRuntime& runtime, FrontEnd& front_end, const SessionD
   return runtime.run(front_end, [&](StopCause cause) {
     if (cause == StopCause::kSignal && !session.is_deleted())
       return runtime.get_environment().request_exit({});
-    front_end.end_session(StopPolicy::kResumeProven, [&](const auto& /*report*/) { finish_shutdown(); });
+    front_end.shut_down(StopPolicy::kResumeProven, [&](const auto& /*report*/) { finish_shutdown(); });
   });
 }
 

@@ -11,6 +11,7 @@
 #include "base/common/daemon_info.h"
 #include "base/common/file_types.h"
 #include "base/common/job_survey.h"
+#include "base/common/stop_policy.h"
 #include "base/common/undecided.h"
 #include "base/selectors/path.h"
 #include "base/sets/listing.h"
@@ -152,9 +153,9 @@ class SessionService {
   // Takes daemons off the roster. Refuses the whole set if a name is unknown or a daemon is up. Success
   // follows the save of the roster, unless that is slow.
   virtual void remove_daemons(const NameSet& names, Callback<void> on_done) = 0;
-  // Ends every reachable relay and node server, and returns the folded names of the nodes that did not
-  // confirm. The caller then ends the front end with Environment::request_exit.
-  virtual void shut_down(bool should_resume, Callback<std::string> on_done) = 0;
+  // Ends every reachable relay and node server. The caller then ends the front end with
+  // Environment::request_exit.
+  virtual void shut_down(StopPolicy stop_policy, Callback<ShutdownReport> on_done) = 0;
 };
 
 }  // namespace tgfs

@@ -71,14 +71,7 @@ class FrontEndMachine final : public FrontEnd {
     return counters;
   }
 
-  void shut_down(bool should_resume, Callback<std::string> on_done) override {
-    end_session(should_resume ? StopPolicy::kResumeProven : StopPolicy::kLeaveStopped,
-                [on_done](const Result<ShutdownReport>& report) {
-                  on_done(report.map([](const ShutdownReport& value) { return value.unconfirmed_nodes; }));
-                });
-  }
-
-  void end_session(StopPolicy stop_policy, Callback<ShutdownReport> on_done) override {
+  void shut_down(StopPolicy stop_policy, Callback<ShutdownReport> on_done) override {
     const RangeSet nodes = coordinator_.get_roster().get_nodes();
     auto send_exit = [this, nodes, stop_policy, on_done = std::move(on_done)](const Coverage& coverage) {
       coordinator_.send_exit(stop_policy);

@@ -14,7 +14,6 @@
 #include "base/common/environment.h"
 #include "base/common/stop_policy.h"
 #include "protocol/front_end/group_service.h"
-#include "protocol/front_end/session_control.h"
 #include "protocol/overlay/daemon_config.h"
 #include "protocol/overlay/roster.h"
 #include "provider/entry/entry.h"
@@ -43,7 +42,7 @@ struct FrontEndConfig {
   ParallelRunner run_tasks = run_serially;                        // For large results.
 };
 
-class FrontEnd : public StateMachine, public SessionControl {
+class FrontEnd : public StateMachine, public SessionService {
  public:
   virtual GroupService& get_group_service() = 0;
 };

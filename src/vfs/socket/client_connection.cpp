@@ -238,8 +238,8 @@ void ClientConnection::handle_request(const protocol::FormatNodesRequest& reques
 void ClientConnection::handle_request(const protocol::ShutDownRequest& request) {
   const auto reply =
       make_callback<ShutdownReport>([this](ShutdownReport report) { send_reply(std::move(report)); });
-  context_.session.end_session(request.stop_policy, [reply, on_shut_down = context_.on_shut_down](
-                                                        const Result<ShutdownReport>& report) {
+  context_.session.shut_down(request.stop_policy, [reply, on_shut_down = context_.on_shut_down](
+                                                      const Result<ShutdownReport>& report) {
     reply(report);
     if (report) on_shut_down();
   });

@@ -4,7 +4,6 @@
 #include <map>
 #include <set>
 
-#include "protocol/front_end/session_control.h"
 #include "runtime/client_protocol/messages.h"
 #include "vfs/namespace/file_system.h"
 #include "vfs/socket/frame_stream.h"
@@ -14,7 +13,7 @@ namespace tgfs {
 struct ServerContext {
   EventLoop& loop;
   FileSystem& file_system;
-  SessionControl& session;
+  SessionService& session;
   std::function<void()> on_shut_down;
   uint64_t temporary_group_count = 0;
   std::shared_ptr<RequestAdmission> admission =

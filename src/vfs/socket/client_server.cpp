@@ -84,7 +84,7 @@ class SocketServer final : public ClientServer {
 }  // namespace
 
 Result<std::unique_ptr<ClientServer>> create_client_server(EventLoop& loop, FileSystem& file_system,
-                                                           SessionControl& session,
+                                                           SessionService& session,
                                                            const std::string& socket_path,
                                                            std::function<void()> on_shut_down) {
   Result<FileDescriptor> listener = client_protocol::listen_on_socket(socket_path);

@@ -6,7 +6,6 @@
 #include <string>
 
 #include "protocol/front_end/group_service.h"
-#include "protocol/front_end/session_control.h"
 #include "runtime/transport/event_loop.h"
 #include "vfs/namespace/file_system.h"
 
@@ -19,10 +18,10 @@ class ClientServer {
 };
 
 // Listens on `socket_path`, whose directory may have any length, replacing a stale socket: the caller holds
-// the session's lock. `on_shut_down` runs after SessionControl::end_session has finished for a client; it
+// the session's lock. `on_shut_down` runs after SessionService::shut_down has finished for a client; it
 // should end the event loop, and must not destroy the server. The references outlive the server.
 Result<std::unique_ptr<ClientServer>> create_client_server(EventLoop& loop, FileSystem& file_system,
-                                                           SessionControl& session,
+                                                           SessionService& session,
                                                            const std::string& socket_path,
                                                            std::function<void()> on_shut_down);
 

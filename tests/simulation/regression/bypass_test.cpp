@@ -144,7 +144,7 @@ TEST_F(BypassTest, ReadThatOutlastsTheFrontEndsOwnCutLosesNoNode) {
 TEST_F(BypassTest, RelayThatHasJustReturnedEndsWithTheSession) {
   network_.isolate_hosts({kTopRelay}, 20s);
   scheduler_.run_for(20s);
-  cluster_.get_front_end().end_session(StopPolicy::kResumeProven, [](const auto& /*report*/) {});
+  cluster_.get_front_end().shut_down(StopPolicy::kResumeProven, [](const auto& /*report*/) {});
   scheduler_.run_for(1s);
   for (HostIndex host = 1; host < cluster_.get_host_count(); ++host)
     EXPECT_FALSE(cluster_.get_daemon(host).is_alive()) << host;

@@ -1,3 +1,6 @@
+#include <glob.h>
+#include <sys/stat.h>
+
 #include "fixture.h"
 
 namespace tgfs::process {
@@ -70,6 +73,21 @@ TEST_F(ControlTest, NamesStopWhoseMarkerIsLost) {
   EXPECT_EQ(target.get_state(), 'T');
   EXPECT_THAT(provider_->end_stops(StopPolicy::kResumeUnproven).value(), testing::IsEmpty());
   EXPECT_NE(target.get_state(), 'T');
+}
+
+TEST_F(ControlTest, IgnoresRowThatAnotherUserCouldHaveWritten) {
+  const Target target = start_target("sleep");
+  ASSERT_EQ(write_path(target.get_path("ctl"), "stop"), "ok");
+  const uint64_t key = Process::open(target.get_pid()).value()->get_key();
+  glob_t matches{};
+  ASSERT_EQ(glob(fmt::format("/tmp/tgfs-stopped-*-{}", key).c_str(), 0, nullptr, &matches), 0);
+  const std::string path = matches.gl_pathv[0];
+  globfree(&matches);
+  for (const mode_t mode : {0622, 0600}) {
+    ASSERT_EQ(chmod(path.c_str(), mode), 0);
+    EXPECT_TRUE(provider_->end_stops(StopPolicy::kResumeProven));
+    EXPECT_EQ(target.get_state() == 'T', mode != 0600);
+  }
 }
 
 TEST_F(ControlTest, RefusesStopAfterFinalResume) {
