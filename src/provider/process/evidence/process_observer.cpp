@@ -96,7 +96,11 @@ void ProcessObserver::count_descriptor_bytes(const EvidenceSources& sources) {
   for (const auto& [link, descriptor] : descriptors_) {
     if (link.starts_with("socket:")) {
       const auto sockets = sources.get_sockets();
-      if (sockets->contains(link)) byte_counts[link] = sockets->at(link).byte_count;
+      const auto socket = sockets->find(link);
+      if (socket == sockets->end()) continue;
+      byte_counts[link] = socket->second.byte_count;
+      // TCP retransmits these bytes during an outage, and their arrival may end a wait of the peer.
+      if (socket->second.has_unacknowledged_data && round_count_ > 1) ++moved_byte_count_;
     } else if (link.starts_with('/') && descriptor.number > STDERR_FILENO && file_count++ < kMaxFileCount) {
       // /proc/PID/io does not count `splice`. A loop that rereads a file returns to the offset 0.
       const std::string text = read_file(descriptor.get_path("fdinfo")).value_or("");

@@ -75,8 +75,10 @@ void add_tcp_sockets(SocketTable& table) {
           const bool is_listening = reply.idiag_state == kListenState;
           const auto& [host, port] = is_listening ? local : remote;
           table[format_socket_link(reply.idiag_inode)] = {
-              port < kFirstEphemeralPort ? fmt::format("{}:{}", host, port) : host, 0,
-              counters.tcpi_bytes_received + counters.tcpi_bytes_acked, is_listening};
+              .peer_address = port < kFirstEphemeralPort ? fmt::format("{}:{}", host, port) : host,
+              .byte_count = counters.tcpi_bytes_received + counters.tcpi_bytes_acked,
+              .is_listening = is_listening,
+              .has_unacknowledged_data = !is_listening && reply.idiag_wqueue > 0};
         });
   }
   for (const auto& [endpoints, inode] : inodes) {

@@ -13,6 +13,7 @@ struct SocketInfo {
   uint64_t byte_count = 0;   // Received, or sent and acknowledged.
   bool is_listening = false;
   bool is_peer_remote = false;
+  bool has_unacknowledged_data = false;
   uint64_t unread_byte_count = 0;  // Of a connected Unix socket.
 };
 
