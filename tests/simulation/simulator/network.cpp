@@ -1,5 +1,7 @@
 #include "simulator/network.h"
 
+#include <algorithm>
+
 #include "simulator/daemon_process.h"
 
 namespace tgfs::simulation {
