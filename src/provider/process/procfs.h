@@ -27,7 +27,7 @@ struct ProcessStat {
   uint64_t page_fault_count = 0;
   uint64_t child_page_fault_count = 0;  // Of the children that it has reaped.
   uint64_t cpu_ticks = 0;
-  uint64_t user_ticks = 0;  // The part in user mode.
+  uint64_t user_ticks = 0;       // The part in user mode.
   uint64_t child_cpu_ticks = 0;  // Of the children that it has reaped.
   uint64_t thread_count = 0;
   uint64_t start_ticks = 0;
