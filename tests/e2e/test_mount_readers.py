@@ -234,6 +234,21 @@ def test_private_mapping_has_the_content_at_its_call(export, mounted, mode):
                 assert mapping[:] == content
 
 
+@pytest.mark.parametrize("mode", ["r+b", "w+b"])
+def test_writable_descriptor_can_be_mapped_privately(export, mounted, mode):
+    (export / "file").write_bytes(b"old")
+    content = b"a" * 500_000
+    with (mounted / "file").open(mode, buffering=0) as file:
+        file.write(content)
+        check_transfers(file.fileno(), len(content) - 9, content[-9:])
+        with mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY) as mapping:
+            assert mapping[:1] == b"a"
+            file.write(b"b")
+            file.truncate(len(content))
+            file.write(b"c")
+            assert mapping[:] == content
+
+
 def test_transfers_after_a_seek_to_the_end_are_current_after_each_fstat(export, mounted):
     (export / "file").touch()
     with (mounted / "file").open("rb", buffering=0) as source:

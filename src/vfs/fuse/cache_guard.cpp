@@ -6,6 +6,7 @@ namespace tgfs::fuse {
 namespace {
 
 constexpr off_t kGuardOffset = off_t{1} << 62;
+static_assert(kEndMarkerOffset < kGuardOffset);
 
 void receive_guard_page(fuse_req_t notification, void* request, fuse_ino_t /*id*/, off_t /*offset*/,
                         fuse_bufvec* page) {
@@ -24,13 +25,17 @@ void guard_cache(MountState& state, Inode& inode, int flags) {
   if (inode.status.size) fuse_lowlevel_notify_inval_inode(state.session, inode.id, is_only_open ? 0 : -1, 0);
   if (!is_only_open) return;
   inode.cache_access = CacheAccess::kRefused;
-  if ((flags & O_ACCMODE) == O_WRONLY ||
-      (is_opened_for_writing(flags) && (flags & (O_APPEND | O_TRUNC)) != 0))
-    return;
+  if (!is_opened_for_writing(flags)) raise_nominal_size(state, inode);
+}
+
+// A second guard page would make the page faults of an existing mapping fail.
+void raise_nominal_size(MountState& state, Inode& inode) {
+  const bool is_guard = inode.cache_access == CacheAccess::kRefused;
   char byte = 0;
   fuse_bufvec page{.count = 1, .buf = {{.size = 1, .mem = &byte}}};
-  if (fuse_lowlevel_notify_store(state.session, inode.id, kGuardOffset, &page, FUSE_BUF_NO_SPLICE) == 0 &&
-      inode.status.size)
+  if (fuse_lowlevel_notify_store(state.session, inode.id, is_guard ? kGuardOffset : kEndMarkerOffset, &page,
+                                 FUSE_BUF_NO_SPLICE) == 0 &&
+      is_guard && inode.status.size)
     inode.cache_access = CacheAccess::kGuarded;
 }
 

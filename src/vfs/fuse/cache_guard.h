@@ -14,9 +14,13 @@ namespace tgfs::fuse {
 // For the kernel's inode of a generated file, from its lookup on. sendfile copies nothing at size 0.
 inline constexpr off_t kGeneratedInodeSize = 4096;
 
-// Call this before the reply to each open. With O_APPEND or O_TRUNC, which use the kernel's size, a writer
-// gets no guard page, and every read into the cache is refused.
+inline constexpr off_t kEndMarkerOffset = off_t{1} << 61;
+
+// Call this before the reply to each open. A writer gets its guard page from mark_end_of_file.
 void guard_cache(MountState& state, Inode& inode, int flags);
+
+// Raises the size of the kernel's inode above kEndMarkerOffset. The first call stores the guard page.
+void raise_nominal_size(MountState& state, Inode& inode);
 
 // Call this before a reply with attributes. If the kernel's size is nominal, that reply does not change it.
 void keep_nominal_size(MountState& state, const Inode& inode);

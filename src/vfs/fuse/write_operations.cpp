@@ -10,8 +10,6 @@
 namespace tgfs::fuse {
 namespace {
 
-constexpr off_t kEndMarkerOffset = off_t{1} << 61;
-
 Callback<void> make_status_callback(fuse_req_t request) {
   return make_callback<void>(request, OnInterrupt::kContinue, [request] { fuse_reply_err(request, 0); });
 }
@@ -109,9 +107,7 @@ void mark_end_of_file(MountState& state, const FileHandle& handle) {
   if (handle.file->find_mount_writer() == nullptr || (handle.flags & O_APPEND) != 0 ||
       std::exchange(handle.inode->has_end_marker, true))
     return;
-  char byte = 0;
-  fuse_bufvec page{.count = 1, .buf = {{.size = 1, .mem = &byte}}};
-  fuse_lowlevel_notify_store(state.session, handle.inode->id, kEndMarkerOffset, &page, FUSE_BUF_NO_SPLICE);
+  raise_nominal_size(state, *handle.inode);
 }
 
 bool reply_writer_size(fuse_req_t request, const FileHandle& handle, bool is_seek) {
