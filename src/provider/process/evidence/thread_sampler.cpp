@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/common/communication_frames.h"
+#include "provider/communication/mpi.h"
 #include "provider/process/evidence/page_sample.h"
 #include "provider/python/state_leaves.h"
 #include "provider/symbols/stack_text.h"
@@ -112,6 +113,7 @@ Result<std::vector<ThreadSample>> ThreadSampler::sample_threads(TimePoint deadli
     }
   }
 
+  if (!has_mpi_library_) has_mpi_library_ = !address_space_.list_files(communication::is_mpi_library).empty();
   std::vector<ThreadSample> threads;
   for (CapturedThread& captured : *captured_threads) {
     const ThreadSnapshot& snapshot = captured.snapshot;
@@ -120,6 +122,7 @@ Result<std::vector<ThreadSample>> ThreadSampler::sample_threads(TimePoint deadli
     ThreadSample& sample = threads.emplace_back(std::move(samples[snapshot.thread_id]));
     sample.thread_id = snapshot.thread_id;
     sample.thread_index = index;
+    sample.has_shared_mpi_library = *has_mpi_library_;
     for (size_t number = 0; number < unwind::kRegisterCount; ++number)
       sample.registers.push_back(snapshot.registers[number].value_or(0));
     sample.registers.insert(sample.registers.end(), snapshot.vector_registers.begin(),

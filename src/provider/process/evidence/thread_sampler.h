@@ -35,6 +35,7 @@ class ThreadSampler {
   PythonCapture python_;
   WaitInspector waits_;
   RangeSet& thread_addresses_;
+  std::optional<bool> has_mpi_library_;
 };
 
 // Sets the lines of `sample` from the answers that have arrived. Does not block.

@@ -34,6 +34,10 @@ constexpr uint64_t kFaultSignals =
     get_signal_bit(SIGFPE) | get_signal_bit(SIGSEGV) | get_signal_bit(SIGSYS) | get_signal_bit(SIGXCPU) |
     get_signal_bit(SIGXFSZ) | get_signal_bit(32) | get_signal_bit(33);
 constexpr uint64_t kRuntimeSignals = kFaultSignals | get_signal_bit(SIGINT) | get_signal_bit(SIGQUIT);
+// They announce a timer or I/O. Their handlers can complete a generalized request, or leave any wait with
+// `longjmp`.
+constexpr uint64_t kEventSignals =
+    get_signal_bit(SIGALRM) | get_signal_bit(SIGVTALRM) | get_signal_bit(SIGIO) | ~(get_signal_bit(34) - 1);
 
 // Whether the thread spins until another thread of its process acts.
 bool is_spinning_in_runtime(const ThreadSample& sample) {
@@ -70,11 +74,20 @@ uint32_t count_program_lines(const ThreadSample& sample) {
   return count;
 }
 
-// A function of the program that the library calls back, such as a reduction, is no part of the wait.
+// A function that the library calls back, such as a reduction, is no part of the wait. Nor is a wrapper of a
+// call.
 std::optional<evidence::Call> find_call(const ThreadSample& sample, size_t program_line_count) {
   auto call = evidence::find_waiting_call(sample.lines, program_line_count);
   if (!call) return call;
   const std::span frames = std::span(sample.frames).subspan(sample.frame_indexes[call->frame_index]);
+  if (sample.has_shared_mpi_library) {
+    const auto innermost = std::find_if(frames.rbegin(), frames.rend(), [](const FrameSample& frame) {
+      return frame.is_mpi_library ||
+             (frame.origin == CodeOrigin::kProgram && (frame.frame.file || frame.is_interpreted));
+    });
+    if (innermost == frames.rend() ? call->name.starts_with("MPI_") : !innermost->is_mpi_library)
+      return std::nullopt;
+  }
   const auto is_callback = [&](const FrameSample& inner) {
     return inner.origin == CodeOrigin::kProgram && inner.frame.file != frames.front().frame.file &&
            (inner.is_interpreted || inner.frame.file == sample.frames.front().frame.file);
@@ -85,7 +98,9 @@ std::optional<evidence::Call> find_call(const ThreadSample& sample, size_t progr
 HiddenWaker find_hidden_waker(const ThreadSample& sample, const evidence::Thread& thread,
                               uint64_t caught_signals) {
   const WaitKind kind = thread.wait.kind;
-  if (kind == WaitKind::kCondition && !thread.wait.system_call.empty() && !sample.wait.is_private_futex)
+  const bool has_no_owner =
+      kind == WaitKind::kCondition || thread.wait.peer.kind == evidence::Peer::Kind::kExitedThread;
+  if (has_no_owner && !thread.wait.system_call.empty() && !sample.wait.is_private_futex)
     return HiddenWaker::kSharedMemory;
   const auto caller = std::find_if(
       sample.frames.rbegin(), sample.frames.rend(),
@@ -100,8 +115,10 @@ HiddenWaker find_hidden_waker(const ThreadSample& sample, const evidence::Thread
   const bool is_interruptible =
       (kind == WaitKind::kCondition && !is_pool_wait) || kind == WaitKind::kFileLock ||
       thread.wait.peer == evidence::Peer{evidence::Peer::Kind::kThread, thread.index};
-  // The handler of an alarm can leave any wait with `longjmp`.
-  uint64_t waking_signals = is_interruptible ? ~kRuntimeSignals : get_signal_bit(SIGALRM);
+  uint64_t waking_signals = is_interruptible ? ~kRuntimeSignals : kEventSignals;
+  // Unlike Python, a native program handles SIGINT only by its own choice.
+  if (is_interruptible && std::ranges::none_of(sample.frames, &FrameSample::is_interpreted))
+    waking_signals |= get_signal_bit(SIGINT);
   if (kind == WaitKind::kSignal) waking_signals = ~kFaultSignals;
   return (caught_signals & waking_signals) != 0 ? HiddenWaker::kSignalHandler : HiddenWaker::kNone;
 }
@@ -205,6 +222,9 @@ void ThreadTracker::add_round(uint32_t round, std::span<const ThreadSample> samp
       timer_expiry_, last_sample.time + std::chrono::milliseconds(last_sample.wait.timeout_ms.value_or(0)));
   was_resumed_ |= last_wait_.kind == WaitKind::kStopped &&
                   counters.schedule.cpu_time > counters_.schedule.cpu_time + kMinCpuTime;
+  has_finished_computation_ |= sample_count_ > 0 && computing_count_ == sample_count_ &&
+                               !last_sample.wait.system_call.empty() && !last_sample.wait.timeout_ms &&
+                               counters.schedule.cpu_time > counters_.schedule.cpu_time + kMinCpuTime;
   record_transfer(last_sample, counters);
   counters_ = counters;
   last_time_ = last_sample.time;
@@ -246,8 +266,10 @@ void ThreadTracker::record_transfer(const ThreadSample& sample, const ThreadCoun
 }
 
 void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
-  const uint32_t program_line_count = count_program_lines(sample);
+  uint32_t program_line_count = count_program_lines(sample);
   const auto call = find_call(sample, program_line_count);
+  if (!call && evidence::find_waiting_call(sample.lines, program_line_count))
+    program_line_count = sample.lines.size();
   const bool is_poll = call && call->kind == CallKind::kPoll;
   if (is_poll) poll_frame_ = evidence::get_function_name(sample.lines[call->frame_index]);
   // Without its callers, the sample would seem to be in another call.
@@ -262,12 +284,12 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
                          sample.frames.back().origin == CodeOrigin::kSystem &&
                          evidence::is_wait_frame(sample.lines.back());
   const std::span inner_lines = std::span(sample.lines).last(std::min<size_t>(sample.lines.size(), 2));
-  const bool times_polls = has_polled() && std::ranges::any_of(inner_lines, evidence::is_clock_frame);
+  const bool reads_clock = std::ranges::any_of(inner_lines, evidence::is_clock_frame);
   const bool is_computing = !call && !is_waking && thread.wait.kind == WaitKind::kNone;
 
   ++sample_count_;
   running_count_ += is_running ? 1 : 0;
-  computing_count_ += is_computing && !times_polls ? 1 : 0;
+  computing_count_ += is_computing && !(reads_clock && has_polled()) ? 1 : 0;
   stopped_count_ += sample.wait.kind == WaitKind::kStopped ? 1 : 0;
   gil_count_ += sample.wait.kind == WaitKind::kGil || is_waking ? 1 : 0;
   is_mpi_service_ = is_mpi_service_thread(sample);
@@ -292,10 +314,9 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
   is_interpreting_ = own_frame_count > 0 && sample.frames[own_frame_count - 1].is_interpreted;
   if (is_interpreting_ && bytecode_offsets_.size() < 2)
     bytecode_offsets_.insert(sample.frames[own_frame_count - 1].bytecode_offset);
-  // The registers of an interpreter or of the C library are no variables of the program, unless it has no
-  // other frames.
-  const bool runs_own_code = is_computing && (own_frame_count == 0 ||
-                                              (!is_interpreting_ && own_frame_count == sample.frames.size()));
+  // The registers of an interpreter or of a clock are no variables of the program, unless it has no other
+  // frames.
+  const bool runs_own_code = is_computing && (own_frame_count == 0 || (!is_interpreting_ && !reads_clock));
   StateSample state =
       extract_state(sample, runs_own_code ? sample.frames.size() : own_frame_count, runs_own_code);
   if (sample.is_complete && !first_position_) first_position_ = state.position;
@@ -320,7 +341,8 @@ Activity ThreadTracker::classify_activity(const ThreadContext& context) const {
   // A limiter of its CPU time leaves too few samples of a computation.
   if (was_resumed_) return is_in_call() || has_polled() ? Activity::kChanges : Activity::kAdvances;
   if (!has_run() && !has_other_position_) return Activity::kIdle;
-  if (blocking_call_count_ > 0 && has_other_position_) return Activity::kAdvances;
+  if (has_finished_computation_ || (blocking_call_count_ > 0 && has_other_position_))
+    return Activity::kAdvances;
   if (is_busy()) {
     const Change change = computations_.get_change();
     if (change == Change::kUnknown) return Activity::kUnknown;

@@ -37,6 +37,7 @@ struct ThreadSample {
   std::vector<std::string> lines;
   std::vector<size_t> frame_indexes;
   bool is_complete = false;
+  bool has_shared_mpi_library = false;  // Of the process. No function of its executable is then MPI's own.
   MeasuredWait wait;
   uint64_t stack_address = 0;
   std::vector<uint64_t> stack_words;
@@ -133,8 +134,9 @@ class ThreadTracker {
   uint32_t return_round_ = 0;  // The last one with a wait at one of those positions.
   uint32_t last_round_ = 0;
   bool has_other_position_ = false;
-  bool was_resumed_ = false;      // After a round in which it was stopped.
-  bool is_interpreting_ = false;  // In its last sample.
+  bool was_resumed_ = false;               // After a round in which it was stopped.
+  bool has_finished_computation_ = false;  // It has only computed, and then waited without a timeout.
+  bool is_interpreting_ = false;           // In its last sample.
   bool is_mpi_service_ = false;
 };
 

@@ -129,6 +129,33 @@ TEST(ThreadTrackerTest, CpuTimeAfterAStopIsProgress) {
   EXPECT_EQ(tracker.describe_thread(kContext).activity, Activity::kAdvances);
 }
 
+TEST(ThreadTrackerTest, EndOfAComputationIsProgress) {
+  ThreadTracker tracker;
+  tracker.add_round(0, std::vector{make_computing_sample(0)}, {});
+  tracker.add_round(1, std::vector{make_blocked_sample("pause", WaitKind::kSignal)},
+                    {.schedule = {std::chrono::seconds(1)}});
+  EXPECT_EQ(tracker.describe_thread(kContext).activity, Activity::kAdvances);
+}
+
+TEST(ThreadTrackerTest, CallNeedsAFrameOfTheSharedLibrary) {
+  for (const bool is_wrapper : {false, true}) {
+    ThreadSample sample = make_call_sample("MPI_Send", kFirstCallSite);
+    sample.has_shared_mpi_library = true;
+    sample.frames.back().is_mpi_library = !is_wrapper;
+    const evidence::Thread thread = track_thread(4, [&](auto, auto) { return sample; });
+    EXPECT_EQ(thread.activity == Activity::kIdle, !is_wrapper);
+    EXPECT_EQ(thread.program_frame_count, is_wrapper ? 2 : 0);
+  }
+}
+
+TEST(ThreadTrackerTest, OnlyTheSignalOfAnEventEndsACall) {
+  for (const int number : {SIGALRM, SIGIO, SIGUSR1}) {
+    const auto make_sample = [](auto, auto) { return make_call_sample("PMPI_Wait", kFirstCallSite); };
+    EXPECT_EQ(track_thread(4, make_sample, {.caught_signals = get_signal_bit(number)}).hidden_waker,
+              number == SIGUSR1 ? HiddenWaker::kNone : HiddenWaker::kSignalHandler);
+  }
+}
+
 TEST(ThreadTrackerTest, WakesOfAThrottledWriterAreNoTransfer) {
   for (const bool is_throttled : {false, true}) {
     const auto make_sample = [](auto, auto) { return make_blocked_sample("write", WaitKind::kFile); };
