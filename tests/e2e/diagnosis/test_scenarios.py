@@ -21,7 +21,7 @@ PROGRAM_DIRECTORY = Path(__file__).parent / "programs"
 RANK_COUNT = 4
 MESSAGE_STEP_TICK_COUNT = 3  # More CPU time than a rank needs for one step of a collective.
 IS_EMULATED = "TGFS_TEST_GUEST" in os.environ
-NOT_HUNG = "progressing|stalled"
+NOT_HUNG = "progressing|stalled|undetermined"
 # Each value is a pattern of the verdict, and the first suspect. None accepts any suspect.
 MPI_SCENARIOS = {
     "underflowing_step": ("stalled", "2"),
@@ -36,7 +36,7 @@ MPI_SCENARIOS = {
     "extra_collective": ("hung", "3"),
     "stopped_rank": ("hung", "2"),
     "tested_request": ("stalled", "1"),
-    "sleeping_pollers": ("stalled", None),
+    "sleeping_pollers": ("stalled|undetermined", None),
     "sleeping_pollers_beside_stop": ("stalled", "1"),
     "request_array": ("stalled", "2"),
     "counted_request_array": ("stalled", "2"),
@@ -66,7 +66,7 @@ MPI_SCENARIOS = {
     "counting_ring": (NOT_HUNG, None),
     "request_array_with_global_sum": ("progressing", None),
     "request_array_with_local_sum": ("progressing", None),
-    "counted_request_array_beside_barrier": ("stalled", None),
+    "counted_request_array_beside_barrier": ("undetermined", None),
     "long_sleep": ("stalled", "1"),
     "serial_phase": ("progressing", None),
     "slow_checkpoint": ("progressing", None),

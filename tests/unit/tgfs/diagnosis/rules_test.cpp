@@ -208,7 +208,8 @@ TEST(Rules, VerdictOfEachKindOfWait) {
       {"activity: repeats;busy: true", kStalled},
       {"activity: changes;busy: true", kStalled},
       {"activity: repeats;frame: PMPI_Test", kStalled},
-      {"activity: changes;frame: PMPI_Test", kStalled},
+      {"activity: changes;busy: true;frame: PMPI_Test", kStalled},
+      {"activity: changes;frame: PMPI_Test", kUndetermined},
       {"activity: changes;waits_for: sleep;timeout_ms: 1000;moved_data: little", kStalled},
       // Other threads and children open the set. Heartbeats, event loops and monitors prove no progress.
       {"frame: PMPI_Recv;thread 1;waits_for: socket", kStalled},
@@ -243,6 +244,13 @@ TEST(Rules, VerdictOfEachKindOfWait) {
     EXPECT_EQ(diagnosis.verdict, verdict) << facts;
     EXPECT_EQ(diagnosis.unobserved.empty(), verdict != kStalled) << facts;
   }
+}
+
+TEST(Rules, CountingPollersAwaitABlockedRank) {
+  const Diagnosis diagnosis = diagnose_classes({{"0-2", make_evidence("activity: changes;frame: PMPI_Test")},
+                                                {"3", make_evidence("waits_for: file")}});
+  EXPECT_EQ(diagnosis.verdict, Verdict::kStalled);
+  EXPECT_THAT(list_suspects(diagnosis), ElementsAre("3"));
 }
 
 TEST(Rules, StoppedJobIsNoHang) {
