@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <filesystem>
 #include <map>
+#include <mutex>
 
 #include "base/common/codec.h"
 #include "base/common/digest.h"
@@ -176,6 +177,43 @@ Result<PendingSignals> read_pending_signals(const Process& process, pid_t thread
   });
 }
 
+// The rows in which this process's session is a holder, in case a cleanup of /tmp removes their files.
+class RowCopies {
+ public:
+  static RowCopies& get_instance() {
+    static auto* const copies = new RowCopies();  // Blocked threads may outlive static destructors.
+    return *copies;
+  }
+
+  // A `session` of 0 is that of the previous call for `key`.
+  void update_row(uint64_t key, uint64_t session, const StoredRow& row) {
+    const std::lock_guard lock(mutex_);
+    const auto previous = rows_.extract(key);
+    if (session == 0 && previous) session = previous.mapped().first;
+    if (std::ranges::count(row.holders, session, &StoredHolder::session) > 0) rows_[key] = {session, row};
+  }
+
+  // Returns an empty row unless the marker shows that the stop has lasted.
+  StoredRow find_lasting_row(const Process& process, uint64_t key) {
+    std::unique_lock lock(mutex_);
+    const auto position = rows_.find(key);
+    if (position == rows_.end()) return {};
+    StoredRow row = position->second.second;
+    lock.unlock();
+    const auto signals = read_pending_signals(process, static_cast<pid_t>(row.thread_id));
+    return signals && (signals->thread_signals & get_signal_bit(SIGSTOP)) != 0 ? row : StoredRow();
+  }
+
+  void add_missing_rows(std::map<uint64_t, StoredRow>& rows) {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [key, copy] : rows_) rows.try_emplace(key, copy.second);
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<uint64_t, std::pair<uint64_t, StoredRow>> rows_;  // By key, with the session.
+};
+
 // Sets `signals` to those that were pending both before and after the state was read.
 Result<StopObservation> observe_process(const Process& process, const StoredRow& row,
                                         const TableRequest& request, PendingSignals& signals) {
@@ -257,6 +295,7 @@ Result<std::map<uint64_t, StoredRow>> load_rows() {
     }
     if (error.value() == EMFILE) return make_error(EMFILE, "cannot list {}: {}", directory, error.message());
   }
+  RowCopies::get_instance().add_missing_rows(rows);
   return rows;
 }
 
@@ -289,7 +328,10 @@ Result<TableResult> apply_table_request(const Process& process, uint64_t key, co
   const TimePoint lock_time = Clock::now();
   auto file = RowFile::load(key);
   if (!file) return forward_error(file);
-  const StoredRow previous_row = file->get_row();
+  RowCopies* const copies = request.read_state ? &RowCopies::get_instance() : nullptr;
+  StoredRow previous_row = file->get_row();
+  if (copies != nullptr && previous_row.holders.empty())
+    previous_row = copies->find_lasting_row(process, key);
   PendingSignals signals;
   const auto observation = request.event.kind == Kind::kResume
                                ? StopObservation()
@@ -312,6 +354,7 @@ Result<TableResult> apply_table_request(const Process& process, uint64_t key, co
   if (result.signal == StopSignal::kContinue) status = resume_process(process, signals.process_signals);
   if (result.signal == StopSignal::kStopProcess) status = process.send_signal(SIGSTOP);
   if (status) status = file->save_row(row);
+  if (status && copies != nullptr) copies->update_row(key, request.event.caller.session, row);
   if (!status || result.signal != StopSignal::kStopThread) return status.map([&] { return result; });
 
   status = stop_thread(process, static_cast<pid_t>(row.thread_id));
@@ -325,6 +368,7 @@ Result<TableResult> apply_table_request(const Process& process, uint64_t key, co
 }
 
 void remove_stop_row(uint64_t key) {
+  RowCopies::get_instance().update_row(key, 0, {});
   std::ignore = RowFile::load(key).and_then([](RowFile&& file) { return file.save_row({}); });
 }
 
