@@ -52,3 +52,20 @@ They could only withhold `hung`, and never gave `progressing`. Without all of th
 - **Changed pages are the transfer of a thread that spins in a call.** Gloo's event loop spins while Ray and JAX change the heap, so their deadlocks were `progressing`.
 - **A thread is busy in most of its samples.** A round has 32 samples of a computation but one of a sleep, so a rank that then blocked stayed busy. Rounds now have equal weights.
 - **The rare failure of `tested_request` came from the program's own code.** It came from tgfs: see [the entry](bugs/counting_poller_is_undetermined.md).
+
+## Counterexamples
+
+Thirty healthy programs, model-labelled and written without reading the rule, gave no `hung` on 322bafc5, and none of the 15 that work was `stalled`. Programs written against
+the rule's source did give `hung`. Each had a waker that the rule took for absent:
+
+| healthy job | waker | now |
+| --- | --- | --- |
+| A small message in a TCP outage, whose sender is already in a barrier | The network | Unacknowledged bytes are traffic |
+| A reduction operator in a shared library, or a PMPI wrapper that waits | The program's code below an MPI frame | It is no call. Code of an installed library opens the wait, but proves no progress, because it may be a transport that spins. |
+| A receive on a merged communicator under MPICH with OFI | Another job | Any communicator with a foreign member opens unread requests |
+| A shared mutex whose owner has exited | Another process | Open, like a shared condition |
+| A thread that is `event_base_dispatch` | A timer of libevent, which counted as a library of MPI | A thread of MPI needs another frame of MPI |
+| A detached OpenMP task or a generalized request | A signal handler | Only idle workers ignore handlers; signals of timers and I/O open every wait |
+| A step of `sleep infinity` beside a step in a long wait | The batch script | `watch` counts the first as stalled |
+
+Opening `pause` without a handler was considered and dropped: a signal can only end such a process.

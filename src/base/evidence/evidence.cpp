@@ -19,8 +19,8 @@ constexpr auto kPeerNames =
                                      "self", "rank", "rank 0", "parent", "child"});
 constexpr auto kActivityNames =
     std::to_array<std::string_view>({"unknown", "idle", "repeats", "changes", "advances"});
-constexpr auto kHiddenWakerNames =
-    std::to_array<std::string_view>({"none", "signal handler", "shared memory", "timer", "thread"});
+constexpr auto kHiddenWakerNames = std::to_array<std::string_view>(
+    {"none", "signal handler", "shared memory", "timer", "thread", "library"});
 constexpr auto kVolumeNames = std::to_array<std::string_view>({"none", "little", "bulk"});
 
 // Ranks start their waits at different times, so a few steps keep their text equal.

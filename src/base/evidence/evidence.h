@@ -83,7 +83,8 @@ enum class HiddenWaker : uint8_t {
   kSignalHandler,
   kSharedMemory,  // Another process, through a semaphore or condition that they share.
   kTimer,         // A POSIX timer of the process.
-  kThread  // A thread of the process that is not listed: of a library, or one that has started or exited.
+  kThread,  // A thread of the process that is not listed: of a library, or one that has started or exited.
+  kLibrary  // The code of another library than MPI, which runs within the call.
 };
 
 struct Thread {

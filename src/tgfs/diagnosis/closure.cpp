@@ -16,9 +16,9 @@ using evidence::Volume;
 using evidence::WaitKind;
 
 // Indexed by HiddenWaker.
-constexpr auto kHiddenWakerTexts =
-    std::to_array<std::string_view>({"", "a signal", "processes that share its memory", "a POSIX timer",
-                                     "threads of libraries, or threads that started or exited"});
+constexpr auto kHiddenWakerTexts = std::to_array<std::string_view>(
+    {"", "a signal", "processes that share its memory", "a POSIX timer",
+     "threads of libraries, or threads that started or exited", "another library that runs within the call"});
 
 // Returns what may end the call, apart from the threads of the job's ranks.
 std::string_view find_unknown_waker(const evidence::Call& call) {
@@ -32,7 +32,7 @@ std::string_view find_unknown_waker(const evidence::Call& call) {
   if (!is_blocking || call.kind == CallKind::kInternal) return "the timeout of the call";
   const bool is_connecting = name.starts_with("MPI_Init") || name.starts_with("MPI_Comm_spawn") ||
                              name == "MPI_Comm_accept" || name == "MPI_Comm_connect" ||
-                             name == "MPI_Comm_join";
+                             name == "MPI_Comm_join" || name == "MPI_Comm_disconnect";
   return is_connecting ? "the launcher, or the processes of another job" : "";
 }
 

@@ -26,7 +26,8 @@ const re2::LazyRE2 kSystemLibraryName{
     "^(lib(c|m|pthread|rt|gcc_s|gfortran|ifcore|ffi|(std)?c\\+\\+)[.-]|libpython|ld-|vdso|(_.*|select)\\."
     "cpython-)"};
 const re2::LazyRE2 kMpiLibraryName{
-    "^(mca_|lib(mpi|open-(pal|rte)|pmi|prrte|mca_common|event|uc[mpst]|fabric|psm|ibverbs|rdmacm|hcoll))"};
+    "^(mca_|lib(mpi|open-(pal|rte)|pmi|prrte|mca_common|event|uc[mpst]|fabric|psm|ibverbs|rdmacm|hcoll|"
+    "oshmem|sma\\.))"};
 const re2::LazyRE2 kInstalledLibraryPath{"/lib(64)?/.*\\.so"};
 const re2::LazyRE2 kPythonPackagePath{"/(?:site|dist)-packages/"};
 const re2::LazyRE2 kPythonLibraryPath{"/python3\\.|^<frozen"};

@@ -95,7 +95,7 @@ std::optional<evidence::Call> find_call(const ThreadSample& sample, size_t progr
   return std::ranges::any_of(frames, is_callback) ? std::nullopt : call;
 }
 
-HiddenWaker find_hidden_waker(const ThreadSample& sample, const evidence::Thread& thread,
+HiddenWaker find_hidden_waker(const ThreadSample& sample, const evidence::Thread& thread, bool is_in_call,
                               uint64_t caught_signals) {
   const WaitKind kind = thread.wait.kind;
   const bool has_no_owner =
@@ -107,10 +107,12 @@ HiddenWaker find_hidden_waker(const ThreadSample& sample, const evidence::Thread
       [](const FrameSample& frame) { return frame.is_interpreted || frame.origin != CodeOrigin::kSystem; });
   const bool has_caller = caller != sample.frames.rend();
   if (kind == WaitKind::kCondition && has_caller && caller->is_mpi_library) return HiddenWaker::kThread;
+  // An installed library below the call may be a callback of the program, or a transport that MPI has loaded.
+  if (is_in_call && sample.has_shared_mpi_library && has_caller && !caller->is_mpi_library)
+    return HiddenWaker::kLibrary;
   // Only its own threads signal the idle workers of a library.
-  const bool is_pool_wait =
-      kind == WaitKind::kCondition && has_caller && !caller->is_interpreted &&
-      (caller->origin == CodeOrigin::kThreadRuntime || (thread.is_library_thread && thread.index != 0));
+  const bool is_pool_wait = kind == WaitKind::kCondition && has_caller && !caller->is_interpreted &&
+                            thread.is_library_thread && thread.index != 0;
   // A mutex that its owner locks again can serve as a semaphore, which a handler unlocks.
   const bool is_interruptible =
       (kind == WaitKind::kCondition && !is_pool_wait) || kind == WaitKind::kFileLock ||
@@ -124,7 +126,11 @@ HiddenWaker find_hidden_waker(const ThreadSample& sample, const evidence::Thread
 }
 
 bool is_mpi_service_thread(const ThreadSample& sample) {
-  return sample.is_complete && std::ranges::any_of(sample.frames, &FrameSample::is_mpi_library) &&
+  // A program can run its own loop of libevent, whose callbacks are on no stack while it waits.
+  const auto is_started_by_mpi = [](const FrameSample& frame) {
+    return frame.is_mpi_library && !frame.frame.file->get_name().starts_with("libevent");
+  };
+  return sample.is_complete && std::ranges::any_of(sample.frames, is_started_by_mpi) &&
          std::ranges::all_of(sample.frames, [](const FrameSample& frame) {
            return frame.is_mpi_library || (frame.origin == CodeOrigin::kSystem && !frame.is_interpreted);
          });
@@ -310,7 +316,7 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
       find_locations(sample, call ? call->frame_index : sample.lines.size(), thread);
   // Between Python and a communication call there are only bindings.
   if (call && evidence::is_python_frame(thread.location)) thread.library_location.clear();
-  thread.hidden_waker = find_hidden_waker(sample, thread, counters_.caught_signals);
+  thread.hidden_waker = find_hidden_waker(sample, thread, call.has_value(), counters_.caught_signals);
   is_interpreting_ = own_frame_count > 0 && sample.frames[own_frame_count - 1].is_interpreted;
   if (is_interpreting_ && bytecode_offsets_.size() < 2)
     bytecode_offsets_.insert(sample.frames[own_frame_count - 1].bytecode_offset);

@@ -197,6 +197,8 @@ TEST(Rules, VerdictOfEachKindOfWait) {
       {"frame: PMPI_Barrier", kStalled},
       {"frame: PMPI_Init", kStalled},
       {"frame: PMPI_Comm_accept", kStalled},
+      {"frame: PMPI_Comm_disconnect", kStalled},
+      {"frame: PMPI_Recv;hidden_waker: library", kStalled},
       {"frame: PMPI_File_write_all", kStalled},
       {"frame: c10d::ProcessGroupGloo::RecvWork::wait", kStalled},
       {"frame: cudaStreamSynchronize", kStalled},
