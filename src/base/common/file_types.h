@@ -117,7 +117,7 @@ struct WriteRequest {
   std::optional<uint64_t> expected_size;  // kResize fails with ESPIPE if the file has another size.
   // Unless 0, marks a new file until the next kOpen, so that members that share the directory recognize it.
   uint64_t creation_token = 0;
-  uint64_t range_size = 0;
+  uint64_t range_size = 0;  // Unless 0, a kAppend is staged while the open's appends repeat the file.
   int64_t modification_seconds = 0;
   int64_t modification_nanoseconds = 0;     // May be UTIME_NOW.
   uint64_t lease_owner = 0;                 // For `ctl`; see LeaseOwner.

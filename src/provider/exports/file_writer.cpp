@@ -102,9 +102,21 @@ Status FileWriter::apply_part(const WriteRequest& request) {
   if (is_replacement && !(is_replaced_ && request.should_truncate)) return replace_file(request);
   if (Status status = open_inode(request); !status) return status;
   if (request.mode == WriteMode::kOpen) return open_for_writes(request);
-  if (!staged_ && request.mode == WriteMode::kAppend && request.may_stage)
-    start_staging(StagedWrites::Kind::kAppend);
-  return staged_ ? stage_change(request) : change_in_place(request);
+  const bool is_append = request.mode == WriteMode::kAppend;
+  const bool is_repetition = is_append && request.range_size > 0 && track_repetition(request.data);
+  const bool may_stage = request.may_stage || is_repetition;
+  if (!staged_ && is_append && may_stage) start_staging(StagedWrites::Kind::kAppend);
+  return staged_ ? stage_change(request, may_stage) : change_in_place(request);
+}
+
+// Returns whether the appends so far, and `data`, repeat the file from its start. An append of a file to
+// itself does, and must find the file's end.
+bool FileWriter::track_repetition(std::string_view data) {
+  const Inode& inode = *file_.get_inode();
+  const bool is_repetition =
+      repeated_size_ && !inode.is_pseudo_file() && has_bytes(inode, data, *repeated_size_);
+  repeated_size_ = is_repetition ? std::optional(*repeated_size_ + data.size()) : std::nullopt;
+  return is_repetition;
 }
 
 Status FileWriter::open_inode(const WriteRequest& request) {
@@ -133,19 +145,18 @@ void FileWriter::start_staging(StagedWrites::Kind kind) {
     staged_ = StagedWrites::create_for(kind, ordering_key_, lookup_.target->parent->inode, writable_);
 }
 
-Status FileWriter::stage_change(const WriteRequest& request) {
+Status FileWriter::stage_change(const WriteRequest& request, bool may_stage) {
   const bool is_replacement = staged_->get_kind() == StagedWrites::Kind::kReplacement;
   if (is_replacement && request.mode == WriteMode::kResize) return staged_->set_size(request.offset);
   if (is_replacement && request.mode == WriteMode::kAllocate)
     return staged_->set_size(std::max(staged_->get_size(), request.offset + request.range_size));
   const uint64_t offset = request.mode == WriteMode::kAppend ? staged_->get_size() : request.offset;
   // A copy of a file onto itself only repeats its bytes, and must still find the rest.
-  const bool should_stage = is_replacement
-                                ? request.may_stage || has_bytes(*file_.get_inode(), request.data, offset)
-                                : request.mode == WriteMode::kAppend;
+  const bool should_stage = is_replacement ? may_stage || has_bytes(*file_.get_inode(), request.data, offset)
+                                           : request.mode == WriteMode::kAppend;
   if (!should_stage) return commit_writes().and_then([&] { return change_in_place(request); });
   if (Status status = staged_->write_data(request.data, offset); !status) return status;
-  if (is_replacement || request.may_stage) return {};
+  if (is_replacement || may_stage) return {};
   return commit_writes().and_then([&] { return request.should_sync ? mark_unknown(sync_file()) : Status(); });
 }
 

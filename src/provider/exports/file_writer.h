@@ -27,7 +27,8 @@ class FileWriter {
   Status open_inode(const WriteRequest& request);
   Status open_for_writes(const WriteRequest& request);
   void start_staging(StagedWrites::Kind kind);
-  Status stage_change(const WriteRequest& request);
+  bool track_repetition(std::string_view data);
+  Status stage_change(const WriteRequest& request, bool may_stage);
   Status change_in_place(const WriteRequest& request);
   Status replace_file(const WriteRequest& request);
   Status create_file(mode_t permissions);
@@ -41,8 +42,9 @@ class FileWriter {
   PinnedFile& file_;
   const uint64_t ordering_key_;
   std::shared_ptr<const WritableInode> writable_;
-  std::shared_ptr<StagedWrites> staged_;  // For the same inode.
-  std::unique_ptr<StagedFile> new_file_;  // For a rename.
+  std::shared_ptr<StagedWrites> staged_;       // For the same inode.
+  std::unique_ptr<StagedFile> new_file_;       // For a rename.
+  std::optional<uint64_t> repeated_size_ = 0;  // Of the appends, until one differs from the file's start.
   bool is_replaced_ = false;
   bool has_creation_token_ = false;
   uint64_t sequence_number_ = 0;  // Of the latest request.

@@ -17,14 +17,24 @@ Callback<void> make_status_callback(fuse_req_t request) {
 void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t size, off_t offset,
                 fuse_file_info* info) {
   MountState& state = get_state(request);
-  const OpenFilePointer file = state.files.at(info->fh).file;
+  const FileHandle& handle = state.files.at(info->fh);
+  const OpenFilePointer file = handle.file;
   const auto reply = make_callback<void>(request, OnInterrupt::kContinue,
                                          [request, size] { fuse_reply_write(request, size); });
   MountWriter* const writer = file->find_mount_writer();
   if (writer == nullptr) return file->write(offset, {data, size}, reply);
   // The limit counts the pages that the caller's buffer touches.
   const bool may_continue = size + getpagesize() > state.max_write_bytes;
-  mark_end_of_file(state, state.files.at(info->fh));
+  mark_end_of_file(state, handle);
+  // Keeps the order of `>> GROUP 2>> GROUP`.
+  if (writer->is_group()) {
+    for (const auto& [key, other] : state.files) {
+      const MountWriter* const other_writer = other.file->find_mount_writer();
+      if (other.file != file && other_writer != nullptr && other_writer->has_finished_appends() &&
+          other.inode->path == handle.inode->path)
+        writer->follow_appends(other.file);
+    }
+  }
   writer->write_data(offset, {data, size}, info->flags | (offset > kEndMarkerOffset ? O_APPEND : 0),
                      may_continue, reply);
 }
@@ -51,18 +61,27 @@ void allocate_range(fuse_req_t request, fuse_ino_t /*id*/, int mode, off_t offse
   writer->allocate_range(offset, size, make_status_callback(request));
 }
 
+const FileHandle* find_writable_handle(const MountState& state, const InodePointer& inode) {
+  for (const auto& [key, handle] : state.files) {
+    if (handle.inode == inode && is_opened_for_writing(handle.flags)) return &handle;
+  }
+  return nullptr;
+}
+
 // Calls `on_file` with the open file of `inode`, or else opens it for writing, with `flags`.
 void use_writable_file(fuse_req_t request, const InodePointer& inode, int flags,
                        const std::function<void(const OpenFilePointer&)>& on_file) {
   MountState& state = get_state(request);
-  for (const auto& [key, handle] : state.files) {
-    if (handle.inode == inode && is_opened_for_writing(handle.flags))
-      return on_file(OpenFilePointer(handle.file));
-  }
+  if (const FileHandle* handle = find_writable_handle(state, inode))
+    return on_file(OpenFilePointer(handle->file));
   state.file_system.open_file(
       inode->path, O_WRONLY | flags,
       check_reopen(state, inode, make_callback<OpenFilePointer>(request, OnInterrupt::kContinue, on_file)),
       {.pid = fuse_req_ctx(request)->pid});
+}
+
+bool needs_end_marker(const FileHandle& handle) {
+  return handle.file->find_mount_writer() != nullptr && (handle.flags & O_APPEND) == 0;
 }
 
 Callback<void> make_attributes_callback(fuse_req_t request, const InodePointer& inode,
@@ -70,7 +89,12 @@ Callback<void> make_attributes_callback(fuse_req_t request, const InodePointer& 
   return make_callback<void>(request, OnInterrupt::kContinue, [request, inode, size] {
     if (size && inode->status.size) inode->status.size = size;
     inode->has_end_marker = false;
-    reply_attributes(request, *inode);
+    // The kernel stores this size, and shows it to no caller.
+    const FileHandle* handle = find_writable_handle(get_state(request), inode);
+    reply_attributes(request, *inode,
+                     handle != nullptr && needs_end_marker(*handle)
+                         ? std::optional<uint64_t>(kEndMarkerOffset + 1)
+                         : std::nullopt);
   });
 }
 
@@ -79,6 +103,9 @@ void set_attributes(fuse_req_t request, const InodePointer& inode, struct stat* 
                     fuse_file_info* info) {
   MountState& state = get_state(request);
   if ((fields & (FUSE_SET_ATTR_MODE | FUSE_SET_ATTR_UID | FUSE_SET_ATTR_GID)) != 0) {
+    const FileHandle* handle = find_writable_handle(state, inode);
+    if (MountWriter* const writer = handle != nullptr ? handle->file->find_mount_writer() : nullptr)
+      writer->record_refused_chmod();
     fuse_reply_err(request, EOPNOTSUPP);
     return;
   }
@@ -104,9 +131,7 @@ void set_attributes(fuse_req_t request, const InodePointer& inode, struct stat* 
 }  // namespace
 
 void mark_end_of_file(MountState& state, const FileHandle& handle) {
-  if (handle.file->find_mount_writer() == nullptr || (handle.flags & O_APPEND) != 0 ||
-      std::exchange(handle.inode->has_end_marker, true))
-    return;
+  if (!needs_end_marker(handle) || std::exchange(handle.inode->has_end_marker, true)) return;
   raise_nominal_size(state, *handle.inode);
 }
 

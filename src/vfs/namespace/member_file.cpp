@@ -111,7 +111,7 @@ class MemberFile final : public GeneratedFile {
   bool has_unfinished_input() const override { return mount_writer_ && mount_writer_->has_staged_writes(); }
 
   void finish(Callback<void> on_done) override {
-    if (mount_writer_) return mount_writer_->commit_writes(std::move(on_done));
+    if (mount_writer_) return mount_writer_->finish_writes(std::move(on_done));
     if (!needs_write_at_close_) return on_done({});
     write(0, {}, std::move(on_done));
   }

@@ -11,6 +11,12 @@ namespace {
 
 // The share of a timeout that a staged change leaves for its discard.
 constexpr int kDiscardTimeoutDivisor = 8;
+// An append that repeats less than this, and less than the whole file, is not staged: a log repeats lines.
+constexpr uint64_t kMinRepetitionBytes = 4096;
+
+Error make_abandoned_error() {
+  return {EOPNOTSUPP, "the files keep their content, because the close directly follows a refused fchmod"};
+}
 
 // Returns a time within the next months, in seconds, which every file system can store.
 uint64_t generate_creation_token() {
@@ -82,13 +88,18 @@ void MountWriter::write_data(uint64_t offset, std::string_view data, int flags, 
     const bool must_fail = !partial_status_ && !traits_.has_explicit_quorum;
     if (must_fail && may_continue) return discard_writes(partial_status_.error(), on_end);
     size_ = std::max(size_, (is_append ? size_ : offset) + copy.view.size());
+    // The offset of an append is the file's size, as far as the kernel knows it.
+    if (is_append && !traits_.is_group && sequence_number_ == 1 && (open_flags_ & O_APPEND) != 0)
+      may_repeat_file_ = !is_replacing_ && offset > 0 && size_ >= std::min(offset, kMinRepetitionBytes);
+    may_continue_ = may_continue;
     if (is_append && !is_replacing_) append_end_ = offset + copy.view.size();
     const bool may_stage = traits_.is_group || (is_append && may_continue && needs_flush());
-    has_staged_append_ = is_append && may_stage;
+    has_staged_append_ = may_repeat_file_ || (is_append && may_stage);
     send_parts({.mode = is_append ? WriteMode::kAppend : WriteMode::kAtOffset,
                 .offset = offset + traits_.write_offset.value_or(0),
                 .should_sync = should_sync,
-                .may_stage = may_stage},
+                .may_stage = may_stage,
+                .range_size = may_repeat_file_ ? copy.view.size() : 0},
                copy.view, may_continue, [=, this](const Status& status) {
                  if (!status || (!should_sync && !must_fail)) return on_end(status);
                  const Callback<void> end_commit = [=, this](const Status& commit_status) {
@@ -126,6 +137,12 @@ void MountWriter::resize_files(uint64_t size, Callback<void> on_done) {
       return discard_writes({ESPIPE, "a group has no size, so ftruncate needs O_TRUNC and no later append"},
                             on_end);
     size_ = size;
+    // This is the O_TRUNC of a copy that first compares the inodes, which differ for two paths of one file.
+    if (size == 0 && sequence_number_ == 1 && is_write_only() && (open_flags_ & (O_TRUNC | O_APPEND)) == 0 &&
+        !traits_.is_uploaded) {
+      is_replacing_ = true;
+      return send_change({.mode = WriteMode::kOpen, .should_truncate = true}, on_end);
+    }
     // The position after an append lacks what others have appended since the kernel last got the size.
     const std::optional<uint64_t> append_end = std::exchange(append_end_, std::nullopt);
     send_change(
@@ -159,7 +176,25 @@ void MountWriter::commit_writes(Callback<void> on_done) {
 // A shell closes the original descriptor of a redirection before the command starts, which must empty no
 // file.
 void MountWriter::flush_writes(Callback<void> on_done) {
+  if (is_abandoned_) return on_done(tl::unexpected(make_abandoned_error()));
   std::exchange(is_used_, true) ? commit_writes(std::move(on_done)) : on_done(partial_status_);
+}
+
+void MountWriter::finish_writes(Callback<void> on_done) {
+  if (!is_abandoned_) return commit_writes(std::move(on_done));
+  enqueue_call([this](const Callback<void>& on_end) { discard_writes(make_abandoned_error(), on_end); },
+               std::move(on_done));
+}
+
+// Waits only for a writer without pending calls, so two writers never wait for each other. A failure of the
+// commit belongs to `other`.
+void MountWriter::follow_appends(const OpenFilePointer& other) {
+  const auto commit = [other](const Callback<void>& on_end) {
+    MountWriter& writer = *other->find_mount_writer();
+    if (!writer.has_finished_appends()) return on_end({});
+    writer.commit_writes([on_end](const Status& /*status*/) { on_end({}); });
+  };
+  enqueue_call(commit, [](const Status& /*status*/) {});
 }
 
 void MountWriter::refuse_call(std::string_view cause, Callback<void> on_done) {
@@ -177,6 +212,7 @@ Result<uint64_t> MountWriter::query_size(bool is_seek) {
 
 void MountWriter::enqueue_call(Call call, Callback<void> on_done) {
   is_used_ = true;
+  is_abandoned_ = false;
   calls_.emplace_back(std::move(call), std::move(on_done));
   if (calls_.size() == 1) run_next_call();
 }

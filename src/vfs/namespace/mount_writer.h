@@ -30,13 +30,25 @@ class MountWriter {
   void commit_writes(Callback<void> on_done);
   // Called at each close, also of a duplicate.
   void flush_writes(Callback<void> on_done);
+  // Called after the last close.
+  void finish_writes(Callback<void> on_done);
+  // The next call follows a commit of the appends that `other`, a descriptor of the same path, has finished.
+  void follow_appends(const OpenFilePointer& other);
+  // Records a refused fchmod, after which a copy gives up. Its close must not commit an empty replacement.
+  void record_refused_chmod() { is_abandoned_ = is_replacing_ && size_ == 0 && (open_flags_ & O_EXCL) == 0; }
   // Fails a call that has no right answer for a group. A caller that ignores the error commits nothing.
   void refuse_call(std::string_view cause, Callback<void> on_done);
 
   bool is_group() const { return traits_.is_group; }
   bool has_staged_writes() const { return status_ && (is_replacing_ || has_staged_append_); }
   // Whether a close has work to do, or a failure to report.
-  bool needs_flush() const { return traits_.is_group || (open_flags_ & (O_TRUNC | O_APPEND)) != 0; }
+  bool needs_flush() const {
+    return traits_.is_group || (open_flags_ & (O_TRUNC | O_APPEND)) != 0 || is_write_only();
+  }
+  // Whether a group has staged appends, and no call is pending or may continue.
+  bool has_finished_appends() const {
+    return is_group() && has_staged_append_ && !is_replacing_ && !may_continue_ && calls_.empty();
+  }
   // Records an fstat or SEEK_END. For a group, returns the size of what this descriptor has written after
   // O_TRUNC.
   Result<uint64_t> query_size(bool is_seek);
@@ -57,6 +69,7 @@ class MountWriter {
   Error describe_failure(const Report& report, bool is_open) const;
   void discard_writes(const Error& error, const Callback<void>& on_done);
   void store_report(const Report& report) const;
+  bool is_write_only() const { return (open_flags_ & O_ACCMODE) == O_WRONLY; }
   bool has_size() const { return (open_flags_ & O_TRUNC) != 0 && !append_end_; }
 
   OpenFile& file_;
@@ -72,6 +85,9 @@ class MountWriter {
   bool is_replacing_ = false;
   bool has_staged_append_ = false;
   bool is_used_ = false;
+  bool is_abandoned_ = false;           // From record_refused_chmod until the next call.
+  bool may_continue_ = false;           // Of the latest write.
+  bool may_repeat_file_ = false;        // The first append is large enough for `cat FILE >> FILE`.
   uint64_t size_ = 0;                   // If has_size.
   std::optional<uint64_t> append_end_;  // The kernel's file position after the latest append.
   Duration staging_duration_{};         // Since the latest commit.

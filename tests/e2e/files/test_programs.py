@@ -78,6 +78,17 @@ COMMANDS = {
         "O_WRONLY | O_TRUNC",
         "write(d, b'a'); fsync(d); fstat(d); system('echo job >> $F'); pwritev(d, [b'b'], 0, RWF_APPEND)",
     ): (AS_LOCAL, AS_LOCAL),
+    make_descriptor_command(
+        "O_WRONLY | O_TRUNC",
+        "write(d, b'ab'); ftruncate(d, 1); system('echo job >> $F'); pwritev(d, [b'b'], 0, RWF_APPEND)",
+    ): (AS_LOCAL, AS_LOCAL),
+    # std::filesystem::copy_file and libuv give up after a refused fchmod. Other programs continue.
+    make_python_command("d = os.open(F, O_WRONLY | O_TRUNC); fstat(d); fchmod(d, 0o600)"): (REFUSED, REFUSED),
+    make_descriptor_command("O_WRONLY", "ftruncate(d, 0); fchmod(d, 0o600)"): (REFUSED, REFUSED),
+    make_python_command(
+        "d = os.open(F, O_WRONLY | O_TRUNC)\ntry: fchmod(d, 0o600)\n"
+        "finally: write(d, b'a'); close(d); _exit(0)"
+    ): (AS_LOCAL, AS_LOCAL),
     # Duplicates, children and further descriptors.
     "{ echo a; /bin/true; /bin/echo b; cat large; echo c; } > $F": (AS_LOCAL, AS_LOCAL),
     "exec 3> $F; echo a >&3; cat large >&3; exec 3>&-": (AS_LOCAL, AS_LOCAL),
@@ -107,7 +118,17 @@ COMMANDS = {
         "O_WRONLY | O_TRUNC",
         "write(d, b'a'); fsync(d); fcntl.fcntl(d, fcntl.F_SETFL, O_APPEND); write(d, b'b')",
     ): (AS_LOCAL, AS_LOCAL),
+    """perl -e '$| = 1; print "a"; print STDERR "b"; print "c"' >> $F 2>> $F""": (AS_LOCAL, AS_LOCAL),
+    """perl -e '$| = 1; print "a"; print STDERR "b"; print "c"' > $F 2>> $F""": (AS_LOCAL, AS_LOCAL),
+    "for n in 1 2 3 4 5 6; do perl -e '$| = 1; print 7 for 1..20' >> $F & done; wait": (AS_LOCAL, AS_LOCAL),
     # The source is a member.
+    "head -c 9M < $L >> $F": (AS_LOCAL, AS_LOCAL),
+    "dd if=$L bs=1M count=9 >> $F": (AS_LOCAL, AS_LOCAL),
+    "{ dd if=$L bs=8K count=2; echo end; } >> $F": (AS_LOCAL, AS_LOCAL),
+    make_descriptor_command("O_WRONLY", "ftruncate(d, 0); write(d, open(environ['L'], 'rb').read())"): (
+        REFUSED,
+        AS_LOCAL,
+    ),
     "cp $M $F": (AS_LOCAL, None),
     "cp $L $F": (AS_LOCAL, AS_LOCAL),
     "cat $M > $F": (AS_LOCAL, None),
@@ -126,6 +147,7 @@ COMMANDS = {
     "echo new 1<> $F": (REFUSED, AS_LOCAL),
     "dd if=large of=$F bs=1M seek=1": (REFUSED, AS_LOCAL),
     "dd if=sparse of=$F conv=sparse,notrunc bs=4K": (REFUSED, AS_LOCAL),
+    "truncate -s 0 $F": (REFUSED, AS_LOCAL),
     "truncate -s -1 $F": (REFUSED, AS_LOCAL),
     "truncate -s '>50000' $F": (REFUSED, AS_LOCAL),
     "fallocate -x -l 10000 $F": (REFUSED, AS_LOCAL),
