@@ -49,6 +49,8 @@ the frame pointer, which the unwinder now derives from the frame's address.
   `system_call_set` there copies `x0` over the kernel's copy, except at a system-call exit, which needs an earlier stop. No interface is left.
   So a first argument that equals the result counts as unknown, and aarch64 keeps one rule: 20 ms of CPU time without a sleep.
 - **A stop by the timer is not always in user mode.** Under QEMU its signal arrived after the next call had begun, so every stop is repaired.
+- **A blocked remainder kept a sleeping main thread traced,** so each ignored signal was queued for it and restarted its timeout. It is now detached
+  at the first. Likewise a `getrandom`, which starts from its first byte, never finished under periodic signals. It is now repeated only once.
 - **A global behind a pointer** needs all threads paused. With three threads that wake each millisecond among 63, waiting for each to run took 1.9 s,
   because the timer rarely fires in them. They now have their snapshot last and their check first, and are interrupted when seen running:
   130-180 ms on an overloaded host, against 18-28 ms when they were stopped in their sleep. Spinning in the tracer to see them run gained nothing.
@@ -59,10 +61,15 @@ the frame pointer, which the unwinder now derives from the frame's address.
 
 - **A diverted signal.** `wants_signal` in Linux passes over a thread in any ptrace stop. A consistent copy of Python frames or variables needs that thread
   not to run, and without perf events so do its registers. At 1,000 signals a second, the benchmark's handler ran in the other thread
-  in 28-59% of the reads with a stop (45240b1: 31-33%), and never under samples. Moving the signal back is not exact: `siginfo` does not tell a timer or `SIGIO` for one thread
-  from one for the process. `registers` now comes from a sample.
+  in 28-59% of the reads with a stop (45240b1: 31-33%), and never under samples. `registers` now comes from a sample.
+  Only the other thread's wake-up is inherent. A prototype that also seizes that thread, and moves `SIGALRM` back with `tgkill` and `PTRACE_SETSIGINFO`,
+  left 11 diverted signals in 1,000 stops, against 937. It is not built: it needs every thread seized in each process with a handler, and `siginfo`
+  does not tell a POSIX timer or `SIGIO` for one thread from one for the process.
 - **An ignored signal at the detach.** The check for a pending signal and `PTRACE_DETACH` are two calls, and no request makes them one.
-- **The elapsed part of a timeout** is on the kernel stack, and `/proc/timer_list` needs root.
+- **The elapsed part of a timeout** is on the kernel stack, and `/proc/timer_list` needs root. So the first restart is late by that part.
+  Further restarts add up: beside a spinning thread with 35-45 reads a second, the longest `epoll_wait` of 200 ms took 318, 1,533 and 5,411 ms (until the
+  reads ended) at about 10, 100 and 1,000 ignored signals a second, and 207 ms in a single thread without signals. A tracer that stayed until the first
+  restart's deadline could bound that, but would keep debuggers out for the whole timeout. It is not built.
 - **`SIGKILL` of the tracer.** Any call overwrites the result register, so only code in the target could add the first count.
 - **The bias of samples** at `kernel.perf_event_paranoid` 2: the kernel refuses an event that fires in it. An interrupt has no bias, but would give
   every read of a stack the races above. So `status` names the bias.

@@ -172,7 +172,8 @@ constexpr auto kTransferTypes = std::to_array<TransferType>({
 // The signals that the thread will take before it returns to its program.
 struct PendingSignals {
   PendingSignals(pid_t thread_id, int delivered_signal) {
-    const ThreadStatus status = read_tracee_status(thread_id).value_or(ThreadStatus());
+    // Without a free descriptor for the status, no signal is known to have no effect.
+    const auto status = read_tracee_status(thread_id).value_or(ThreadStatus{.caught_signals = UINT64_MAX});
     const uint64_t delivered = delivered_signal != 0 ? get_signal_bit(delivered_signal) : 0;
     const uint64_t pending =
         delivered | ((status.pending_signals | status.shared_pending_signals) & ~status.blocked_signals);
@@ -246,7 +247,9 @@ std::optional<int> CallCompletion::handle_return(int64_t result) {
   const bool was_woken =
       result == kRestartResult || ((result > 0 || result == -EINTR) && signals.discarded != 0) ||
       (result > 0 && type_->data != Data::kNone && is_pipe(thread_id_, call_.arguments[0]));
-  if ((is_whole || was_woken) && !is_canceled_ && start_remainder()) return std::nullopt;
+  // Periodic signals would never let a call finish that starts from its first byte each time.
+  const bool continues = is_whole || (was_woken && type_->data != Data::kRandomBytes);
+  if (continues && !is_canceled_ && start_remainder()) return std::nullopt;
   arch::set_call_result(thread_id_, registers_, call_.result);
   // The whole call would have returned its count, and left this signal to the program's next call.
   error_signal_ = result == -EPIPE ? SIGPIPE : SIGXFSZ;

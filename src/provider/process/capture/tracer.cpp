@@ -158,7 +158,7 @@ class Tracee : private StopRequest {
       completion_ = CallCompletion::repair_call(thread_id, result.registers, intercepted_signal_);
     if (completion_) {
       state = State::kEnded;
-    } else if (is_bystander_ && intercepted_signal_ != 0) {
+    } else if (is_bystander_ && intercepted_signal_ != 0 && !causes_signal_queuing()) {
       ptrace(PTRACE_CONT, thread_id, nullptr, intptr_t{intercepted_signal_});  // Another signal may follow.
     } else {
       detach(intercepted_signal_);
@@ -199,6 +199,12 @@ class Tracee : private StopRequest {
   StopResult result;
 
  private:
+  // Whether only this thread's tracer makes Linux queue the intercepted signal, after the round's stops. Each
+  // one would restart the timeout of the thread's call, for as long as another thread's remainder blocks.
+  bool causes_signal_queuing() const {
+    return is_released && thread_id == process->get_pid() && intercepted_signal_ != SIGCHLD;
+  }
+
   bool has_shared_signal() const {
     const __ptrace_peeksiginfo_args range{.flags = PTRACE_PEEKSIGINFO_SHARED, .nr = 1};
     siginfo_t info{};
@@ -442,6 +448,7 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
     // The close of a timer takes long enough for a signal to stop its abandoned thread.
     for (Tracee& tracee : tracees_) tracee.advance(Clock::now(), /*is_check_due=*/true);
     if (std::ranges::none_of(tracees_, &Tracee::needs_tracer)) return;
+    for (Tracee& tracee : tracees_) tracee.is_released = true;
     has_ended = true;
     end_polling_rounds();
     struct sigaction default_action {};
