@@ -23,7 +23,7 @@ class SymbolModel::File final : public QueryableFile {
     QueryAnswers result{.quality = executable_.quality, .is_provisional = executable_.is_provisional};
     if (result.quality == AnswerQuality::kNone) return result;
     for (const std::string& question : questions) {
-      result.answers.push_back({format_frame(question, result.quality)});
+      result.answers.push_back({format_frame(executable_.version + question, result.quality)});
     }
     executable_.answered_count += questions.size();
     return result;
@@ -41,8 +41,8 @@ class SymbolModel::File final : public QueryableFile {
   NodeExecutable& executable_;
 };
 
-std::string SymbolModel::format_frame(std::string_view stack, AnswerQuality quality) {
-  return fmt::format("function_{:x}_quality_{}\n", compute_digest(stack).low, static_cast<int>(quality));
+std::string SymbolModel::format_frame(std::string_view function, AnswerQuality quality) {
+  return fmt::format("function_{:x}_quality_{}\n", compute_digest(function).low, static_cast<int>(quality));
 }
 
 Result<Bytes> SymbolModel::name_stack(uint32_t node, const Bytes& stack, QueryContext& queries) {
@@ -50,7 +50,8 @@ Result<Bytes> SymbolModel::name_stack(uint32_t node, const Bytes& stack, QueryCo
     const QuerySubject subject{compute_digest("solver" + executables_[node].version)};
     const auto open_file = [&] { return std::make_shared<File>(scheduler_, executables_[node]); };
     const auto frame = context.find_answer(subject, stack.view, open_file);
-    if (frame && frame->view == format_frame(stack.view, AnswerQuality::kWithoutDebugFile))
+    const std::string function = executables_[node].version + std::string(stack.view);
+    if (frame && frame->view == format_frame(function, AnswerQuality::kWithoutDebugFile))
       context.require_no_debug_file(subject, {}, "solver.debug", open_file);
     return make_bytes(fmt::format("{}{}", stack.view, frame ? frame->view : kUnnamedFrame));
   };

@@ -27,7 +27,7 @@ class SymbolModel {
   // Returns `stack` followed by its last frame, whose name depends on `stack` and is asked for.
   Result<Bytes> name_stack(uint32_t node, const Bytes& stack, QueryContext& queries);
   // Returns the last frame as a node with `quality` names it.
-  static std::string format_frame(std::string_view stack, AnswerQuality quality);
+  static std::string format_frame(std::string_view function, AnswerQuality quality);
 
   NodeExecutable& get_executable(uint32_t node) { return executables_.at(node); }
   // Returns the nodes that have answered a question.
