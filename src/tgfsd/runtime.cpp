@@ -2,6 +2,7 @@
 
 #include <sys/random.h>
 
+#include "base/common/address_space_limit.h"
 #include "protocol/overlay/refused_reply.h"
 #include "runtime/transport/host_address.h"
 #include "tgfsd/allocator.h"
@@ -28,6 +29,7 @@ void configure_budget(const DaemonSettings& settings) {
   const Role role = settings.config.identity.role;
   const uint64_t default_bytes = uint64_t{role == Role::kNode ? 146U : 176U} << 20;
   const char* name = role == Role::kNode ? "the node server" : "a relay";
+  budget_address_space_check = has_free_address_space;
   get_process_budget()->configure(
       role == Role::kFrontEnd ? "the front end" : name,
       settings.memory_budget_bytes != 0 ? settings.memory_budget_bytes : default_bytes, trim_allocator);

@@ -19,4 +19,8 @@ inline bool has_free_address_space(uint64_t byte_count) {
   return true;
 }
 
+// The check that this process's memory budgets make before they grow. A daemon sets it to
+// has_free_address_space at its start. The protocol, which uses the budgets, itself makes no system call.
+inline bool (*budget_address_space_check)(uint64_t byte_count) = nullptr;
+
 }  // namespace tgfs

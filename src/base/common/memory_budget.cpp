@@ -62,8 +62,9 @@ Status MemoryBudget::grow_reservation(uint64_t old_size, uint64_t new_size, Memo
   uint64_t used_bytes = used_bytes_;
   while (used_bytes - old_size + new_size <= available_bytes) {
     // Reserved memory may not be allocated yet, so all of it must fit again.
-    if (on_growth_ && use != MemoryUse::kAny && growth_bytes_ + new_size - old_size >= kGrowthStepBytes &&
-        new_size >= kMinProbedBytes && !has_free_address_space(used_bytes - old_size + new_size)) {
+    if (budget_address_space_check != nullptr && use != MemoryUse::kAny &&
+        growth_bytes_ + new_size - old_size >= kGrowthStepBytes && new_size >= kMinProbedBytes &&
+        !budget_address_space_check(used_bytes - old_size + new_size)) {
       return make_error(ENOMEM,
                         "{} lacks the address space for {:.1f} MiB more; select less, or raise `ulimit -v`",
                         daemon_name_, to_mebibytes(new_size - old_size));
