@@ -101,6 +101,12 @@ class Unwinder {
     }
     const LoadedFilePointer& file = region->file;
     auto rules = code_map_.find_rules(file, cursor.get_address());
+    // During rt_sigreturn, the program counter is past the trampoline's last instruction.
+    if (file && !cursor.is_return_address && !rules->is_defined() &&
+        code_map_.find_rules(file, cursor.get_address() - 1)->is_signal_frame) {
+      cursor.is_return_address = true;
+      rules = code_map_.find_rules(file, cursor.get_address());
+    }
     is_complete_ = rules->is_outermost;
     if (file && cursor.is_return_address &&
         (!rules->is_defined() || rules->function_end == cursor.get_address() + 1 - file->load_bias) &&
