@@ -36,7 +36,7 @@ ProgramKind classify_program(std::string_view name) {
 
 CommunicationLibrary classify_library(std::string_view name) {
   if (name.starts_with("libmpi")) return CommunicationLibrary::kMpi;
-  for (const char* prefix : {"libtorch", "libnccl", "librccl", "libgloo"}) {
+  for (const char* prefix : {"libtorch", "libnccl", "librccl", "libgloo", "libjax_common", "xla_extension"}) {
     if (name.starts_with(prefix)) return CommunicationLibrary::kOther;
   }
   return CommunicationLibrary::kNone;
