@@ -149,19 +149,30 @@ class RankIdentifier {
   bool is_unlike_other_ranks(const Candidate& candidate) const {
     const ProcessInfo& process = *candidate.process;
     if (process.library == CommunicationLibrary::kMpi) return false;
-    const auto is_alike = [&](const Candidate& peer) { return peer.process->signature == process.signature; };
-    if (candidate.task->is_adopted() && !is_pinned(candidate)) {
-      // A worker that called exec resembles the workers of other ranks, or at least no rank with a parent.
-      if (has_peer(candidate, [&](const Candidate& peer) { return has_worker_like(peer, process); }))
-        return true;
-      if (has_peer(candidate, [](const Candidate& peer) { return !peer.task->is_adopted(); }) &&
-          !has_peer(candidate,
-                    [&](const Candidate& peer) { return !peer.task->is_adopted() && is_alike(peer); })) {
-        return true;
-      }
-    }
+    if (candidate.task->is_adopted() && !is_pinned(candidate) && resembles_worker(find_outermost(candidate)))
+      return true;
     return process.access == Access::kReadable && process.library == CommunicationLibrary::kNone &&
            is_wrapper_remainder(candidate);
+  }
+
+  // A candidate below another is an orphan only if that one is. Ancestors precede their descendants.
+  const Candidate& find_outermost(const Candidate& candidate) const {
+    return *std::ranges::find_if(candidates_, [&](const Candidate& other) {
+      return &other == &candidate ||
+             (other.task == candidate.task && tree_.is_ancestor(*other.process, *candidate.process));
+    });
+  }
+
+  // A worker that called exec resembles the workers of other ranks, or at least no rank with a parent.
+  bool resembles_worker(const Candidate& candidate) const {
+    const ProcessInfo& process = *candidate.process;
+    const auto has_parent = [](const Candidate& peer) { return !peer.task->is_adopted(); };
+    if (is_pinned(candidate)) return false;
+    if (has_peer(candidate, [&](const Candidate& peer) { return has_worker_like(peer, process); }))
+      return true;
+    return has_peer(candidate, has_parent) && !has_peer(candidate, [&](const Candidate& peer) {
+             return has_parent(peer) && peer.process->signature == process.signature;
+           });
   }
 
   bool has_worker_like(const Candidate& rank, const ProcessInfo& process) const {
