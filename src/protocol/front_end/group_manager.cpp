@@ -88,6 +88,9 @@ Digest compute_sharing_key(const Path& path, const Values&... values) {
   return compute_digest(key);
 }
 
+// Only a rendering removes the IDs. The read at the open is used only if it has the same filter.
+FilterSpec make_single_file_filter() { return {.options = {{"function_ids", "none"}}}; }
+
 }  // namespace
 
 GroupManager::GroupManager(Environment& environment, Coordinator& coordinator,
@@ -203,11 +206,13 @@ void GroupManager::open_checked_group(const Path& path, OpenMode mode, Callback<
 
 void GroupManager::run_open(const Path& path, OpenMode mode, Callback<SharedOpen> on_done) {
   // Relays merge the results of an open on their event loops, and a large read needs its admission first.
-  const auto filter = filters_.get_filter(path.options.filter);
+  Path read_path = path;
+  if (path.get_selector_count() == 0) read_path.options.filter = make_single_file_filter();
+  const auto filter = filters_.get_filter(read_path.options.filter);
   const bool can_carry_read =
       filter && !(*filter)->may_block() &&
       !resources_.large_reads.contains(compute_sharing_key(path), coordinator_.get_time());
-  const auto first_read = can_carry_read ? first_reads_.begin_read(path, mode, *filter) : nullptr;
+  const auto first_read = can_carry_read ? first_reads_.begin_read(read_path, mode, *filter) : nullptr;
   const auto fallback_budget = choose_memory_use(path, mode) == MemoryUse::kAny ? control_budget_ : nullptr;
   start_open(coordinator_, job_history_, {path, mode, first_read, resources_.budget, fallback_budget},
              [this, path, first_read, fallback_budget,
@@ -497,7 +502,7 @@ void GroupManager::read_file(GroupHandle handle, const ByteRange& range, Callbac
   if (!open_handle) return on_done(forward_error(open_handle));
   GroupOptions& options = open_handle->path.options;
   options = {.timeout = options.timeout, .max_bytes = kMaxReadBytes, .range = range};
-  options.filter.options = {{"function_ids", "none"}};  // Only a rendering removes them.
+  options.filter = make_single_file_filter();
   ReadParameters parameters = prepare_read(handle, *open_handle, filters_.get_filter(options.filter).value());
   parameters.will_render = false;
   const auto finish = [range, on_done = hold_reservation(open_handle->own_memory, std::move(on_done))](
