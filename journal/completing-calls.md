@@ -55,6 +55,21 @@ the frame pointer, which the unwinder now derives from the frame's address.
   because the timer rarely fires in them. They now have their snapshot last and their check first, and are interrupted when seen running:
   130-180 ms on an overloaded host, against 18-28 ms when they were stopped in their sleep. Spinning in the tracer to see them run gained nothing.
 
+## Bounding a restarted timeout
+
+When an ignored signal interrupts a call with a timeout, the tracer follows the restarted call with `PTRACE_SYSCALL`. At the first restart's deadline
+it interrupts the call and replaces `EINTR` with the timeout's result. Under continuous reads and up to 500 ignored signals a second, an `epoll_wait` of 1 s
+had not returned after 60 s. Now it, `sigtimedwait` and `recv` took 1.00-1.10 s in three runs. In one run of 12 s each, with about 1,500 reads
+and up to 1,000 signals a second, the longest wait of 200 ms fell from 6,836 to 314 ms. One wait of each run ended with `EINTR`, of 4 and of 50.
+
+- Shortening the timeout argument also needs a tracer, to restore the register, and `SIGKILL` would leave it changed.
+- A deadline in the node server needs no waiting tracer, but equal registers do not prove that it is still the same call, so it could end one early.
+- The price is that a debugger can't attach until the call returns or the job is stopped. So the tracer does not stay for a call without a timeout, or
+  after a plain interrupt, which hits only a call that has just begun.
+- Only `getsockopt` shows a socket's timeout, on a copy from `pidfd_getfd`. With cgroup v1, that copy gives the socket the node server's `net_cls` and `net_prio`
+  (from memory of the kernel, not tested). `connect` is left out, because its result at a timeout depends on the protocol.
+- The first version of the test passed without the fix: Linux does not rearm an `ITIMER_REAL` whose signal is ignored.
+
 ## What no design removes
 
 [The benchmark](../docs/benchmarks.md#disturbance) has the rates.
@@ -64,12 +79,12 @@ the frame pointer, which the unwinder now derives from the frame's address.
   in 28-59% of the reads with a stop (45240b1: 31-33%), and never under samples. `registers` now comes from a sample.
   Only the other thread's wake-up is inherent. A prototype that also seizes that thread, and moves `SIGALRM` back with `tgkill` and `PTRACE_SETSIGINFO`,
   left 11 diverted signals in 1,000 stops, against 937. It is not built: it needs every thread seized in each process with a handler, and `siginfo`
-  does not tell a POSIX timer or `SIGIO` for one thread from one for the process.
+  does not tell a POSIX timer or `SIGIO` for one thread from one for the process. A move can also lose a signal: it merges with the same signal if that is
+  pending for the main thread, and `SIGKILL` of the tracer between the suppression and `tgkill` drops it, or duplicates it in the other order.
 - **An ignored signal at the detach.** The check for a pending signal and `PTRACE_DETACH` are two calls, and no request makes them one.
 - **The elapsed part of a timeout** is on the kernel stack, and `/proc/timer_list` needs root. So the first restart is late by that part.
-  Further restarts add up: beside a spinning thread with 35-45 reads a second, the longest `epoll_wait` of 200 ms took 318, 1,533 and 5,411 ms (until the
-  reads ended) at about 10, 100 and 1,000 ignored signals a second, and 207 ms in a single thread without signals. A tracer that stayed until the first
-  restart's deadline could bound that, but would keep debuggers out for the whole timeout. It is not built.
+  Further restarts added up: beside a spinning thread with 35-45 reads a second, the longest `epoll_wait` of 200 ms took 318, 1,533 and 5,411 ms (until the
+  reads ended) at about 10, 100 and 1,000 ignored signals a second, and 207 ms in a single thread without signals. [The tracer now bounds that](#bounding-a-restarted-timeout).
 - **`SIGKILL` of the tracer.** Any call overwrites the result register, so only code in the target could add the first count.
 - **The bias of samples** at `kernel.perf_event_paranoid` 2: the kernel refuses an event that fires in it. An interrupt has no bias, but would give
   every read of a stack the races above. So `status` names the bias.

@@ -191,11 +191,26 @@ struct PendingSignals {
 
 }  // namespace
 
-std::optional<CallCompletion> CallCompletion::repair_call(pid_t thread_id,
+std::optional<CallCompletion> CallCompletion::repair_call(pid_t pid, pid_t thread_id,
                                                           const arch::UserRegisters& registers,
                                                           int signal_number) {
   auto call = arch::find_finished_call(thread_id, registers);
   if (!call) return std::nullopt;
+  if (call->result == -EINTR) {
+    // Without a signal, an interrupt has hit a running thread, whose call has only just begun.
+    const PendingSignals signals(thread_id, signal_number);
+    if (const auto timeout = signals.discarded != 0 && signals.effective == 0
+                                 ? read_call_timeout(pid, thread_id, *call)
+                                 : std::nullopt) {
+      CallCompletion completion(pid, thread_id, registers, *call, nullptr);
+      completion.deadline_ = Clock::now() + timeout->duration;
+      completion.timeout_result_ = timeout->result;
+      ptrace(PTRACE_SETOPTIONS, thread_id, nullptr, PTRACE_O_TRACESYSGOOD);
+      arch::set_next_call(thread_id, registers, *call);
+      completion.resume_thread(Phase::kBeforeCall);
+      return completion;
+    }
+  }
   // A filter may refuse the restart_syscall with which the kernel continues a timed sleep. A sleep that an
   // interrupt hits has only just begun.
   const bool repeats_sleep = call->result == kContinueResult && signal_number == 0 &&
@@ -208,7 +223,7 @@ std::optional<CallCompletion> CallCompletion::repair_call(pid_t thread_id,
   if (call->result <= 0 || type == kTransferTypes.end() || !type->is_cut_short(thread_id, *call) ||
       (signal_number != 0 && PendingSignals(thread_id, signal_number).is_delivering_effective))
     return std::nullopt;
-  CallCompletion completion(thread_id, registers, *call, *type);
+  CallCompletion completion(pid, thread_id, registers, *call, type);
   ptrace(PTRACE_SETOPTIONS, thread_id, nullptr, PTRACE_O_TRACESYSGOOD);
   return completion.start_remainder() ? std::optional(completion) : std::nullopt;
 }
@@ -222,21 +237,49 @@ std::optional<int> CallCompletion::handle_stop(int stop_status) {
   if (values[arch::kStackPointer] != arch::convert_registers(registers_)[arch::kStackPointer])
     return signal_number;
   if (phase_ == Phase::kBeforeErrorSignal) return signal_number == error_signal_ ? 0 : signal_number;
-  if (phase_ == Phase::kInCall) return handle_return(static_cast<int64_t>(*values[arch::kResultRegister]));
+  if (phase_ == Phase::kInCall) {
+    const auto result = static_cast<int64_t>(*values[arch::kResultRegister]);
+    return type_ != nullptr ? handle_return(result)
+                            : handle_timed_return(stop_registers.value_or(registers_), result);
+  }
   if (stop_status == kCallStopStatus) {
-    if (is_canceled_)
+    if (is_canceled_ || is_expired_)
       ptrace(PTRACE_INTERRUPT, thread_id_, nullptr, nullptr);  // The stop has consumed the first.
     return resume_thread(Phase::kInCall);
   }
   const bool is_group_stop = is_event && stop_status % 256 != SIGTRAP;
-  if (!is_group_stop && !is_canceled_ && !PendingSignals(thread_id_, signal_number).is_delivering_effective)
-    return resume_thread(Phase::kBeforeCall);
-  arch::set_call_result(thread_id_, registers_, call_.result);
+  const bool ends_call = is_group_stop || PendingSignals(thread_id_, signal_number).is_delivering_effective;
+  if (!ends_call && !is_canceled_) return resume_thread(Phase::kBeforeCall);
+  if (ends_call || type_ != nullptr) arch::set_call_result(thread_id_, registers_, call_.result);
   return signal_number;
 }
 
 void CallCompletion::cancel() {
   if (!std::exchange(is_canceled_, true)) ptrace(PTRACE_INTERRUPT, thread_id_, nullptr, nullptr);
+}
+
+void CallCompletion::check_deadline(TimePoint now) {
+  if (now < deadline_) return;
+  deadline_ = kNever;
+  is_expired_ = true;
+  ptrace(PTRACE_INTERRUPT, thread_id_, nullptr, nullptr);
+}
+
+std::optional<int> CallCompletion::handle_timed_return(const arch::UserRegisters& registers, int64_t result) {
+  if (result == -EINTR && is_expired_) {
+    arch::set_call_result(thread_id_, registers_, timeout_result_);
+  } else if (result == -EINTR) {
+    // If the cause is a signal with an effect, its stop restores EINTR.
+    arch::set_next_call(thread_id_, registers_, call_);
+    if (!is_canceled_) return resume_thread(Phase::kBeforeCall);
+  } else if (result > 0 && !is_canceled_ && (is_expired_ || PendingSignals(thread_id_, 0).discarded != 0)) {
+    // The call may be a transfer that has begun since its restart.
+    if (const auto remainder = repair_call(pid_, thread_id_, registers, 0)) {
+      *this = *remainder;
+      return std::nullopt;
+    }
+  }
+  return 0;
 }
 
 std::optional<int> CallCompletion::handle_return(int64_t result) {
@@ -245,8 +288,17 @@ std::optional<int> CallCompletion::handle_return(int64_t result) {
   const PendingSignals signals(thread_id_, 0);
   // Another thread may have taken the signal. But only a pipe is known to have no timeout as the cause.
   const bool was_woken =
-      result == kRestartResult || ((result > 0 || result == -EINTR) && signals.discarded != 0) ||
+      result == kRestartResult || (result > 0 && (is_expired_ || signals.discarded != 0)) ||
+      (result == -EINTR && !is_expired_ && signals.discarded != 0) ||
       (result > 0 && type_->data != Data::kNone && is_pipe(thread_id_, call_.arguments[0]));
+  // A socket's timeout starts again only after progress.
+  if (result != -EINTR) {
+    deadline_ = kNever;
+    is_expired_ = false;
+  } else if (deadline_ == kNever) {
+    if (const auto timeout = read_call_timeout(pid_, thread_id_, call_))
+      deadline_ = Clock::now() + timeout->duration;
+  }
   // Periodic signals would never let a call finish that starts from its first byte each time.
   const bool continues = is_whole || (was_woken && type_->data != Data::kRandomBytes);
   if (continues && !is_canceled_ && start_remainder()) return std::nullopt;

@@ -106,6 +106,7 @@ class Tracee : private StopRequest {
 
   void advance(TimePoint now, bool is_check_due) {
     if (may_stop() && (is_check_due || !is_bystander_ || needs_tracer())) poll_stop();
+    if (is_traced_ && completion_) completion_->check_deadline(now);
     if (state == State::kWaiting && !timer && !is_interrupted_) interrupt_if_running();
     if (state == State::kWaiting && is_check_due) check_progress();
     if (is_released) cancel_unless_pending();
@@ -155,7 +156,8 @@ class Tracee : private StopRequest {
   void resume() {
     state = State::kEnding;
     if (!result.is_group_stop)
-      completion_ = CallCompletion::repair_call(thread_id, result.registers, intercepted_signal_);
+      completion_ =
+          CallCompletion::repair_call(process->get_pid(), thread_id, result.registers, intercepted_signal_);
     if (completion_) {
       state = State::kEnded;
     } else if (is_bystander_ && intercepted_signal_ != 0 && !causes_signal_queuing()) {
@@ -174,6 +176,9 @@ class Tracee : private StopRequest {
   bool has_traced_id(pid_t id) const { return is_traced_ && thread_id == id; }
   // Whether the exit of the tracer could leave a call of the thread interrupted.
   bool needs_tracer() const { return is_traced_ && (is_interrupted_ || completion_); }
+  TimePoint get_call_deadline() const {
+    return is_traced_ && completion_ ? completion_->get_deadline() : kNever;
+  }
   void cancel_completion() {
     if (is_traced_ && completion_) completion_->cancel();
   }
@@ -469,7 +474,9 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
         std::ranges::for_each(tracees_, &Tracee::interrupt_if_running);
       }
       if (std::ranges::none_of(tracees_, &Tracee::needs_tracer)) return;
-      wait_for_signal(SIGCHLD, check_time - now);
+      TimePoint wake_time = check_time;
+      for (const Tracee& tracee : tracees_) wake_time = std::min(wake_time, tracee.get_call_deadline());
+      wait_for_signal(SIGCHLD, wake_time - now);
     }
   }
 
