@@ -208,7 +208,8 @@ def test_stop_option_is_partial_if_a_rank_was_read_while_running(start_cluster):
     wait_until(lambda: cluster.get_topology()["sim1"].state != "up", "the failure of sim1")
     with ThreadPoolExecutor() as executor:
         result = executor.submit(cluster.run_json, "stacks", "sim", "--stop", "--format", "json")
-        wait_until(cluster.count_open_groups, "the open of the stop's group")
+        path = "nodes/sim0/jobs/sim/1/status"
+        wait_until(lambda: "state: stopped" in cluster.run("read", path).stdout, "the stop of rank 1")
         cluster.resume_daemons()
         report = result.result()
     assert report["status"] == "partial"

@@ -225,12 +225,17 @@ def test_remarks_of_a_stall_are_saved_and_shown(session, tmp_path):
     assert session.run("stacks", "--load", path, "--compare", path).stdout.startswith("earlier: stalled")
 
 
+def wait_for_first_sample(session):
+    """The watch holds the ranks and their evidence open. A listing of the jobs briefly opens one group."""
+    wait_until(lambda: session.count_open_groups() >= 2, "the first sample")
+
+
 @run_in_pid_namespace
 def test_watch_ends_with_the_job(session, tmp_path):
     session.start(mount=False)
     with run_python("import time; print(flush=True); time.sleep(600)"):
         watch = start_watch(session, tmp_path / "report.json")
-        wait_until(session.count_open_groups, "the first sample")
+        wait_for_first_sample(session)
     assert watch.communicate()[0] == ""
     assert (watch.returncode, list(tmp_path.iterdir())) == (0, [])
 
@@ -245,7 +250,7 @@ def test_watch_fails_if_a_restart_cannot_be_excluded(session, tmp_path):
     # The launcher is the parent of rank 0, which is ambiguous.
     with run_rank(0), run_rank(0), run_rank(1):
         watch = start_watch(session, tmp_path / "report.json")
-        wait_until(session.count_open_groups, "the first sample")
+        wait_for_first_sample(session)
         watch.send_signal(signal.SIGSTOP)
     watch.send_signal(signal.SIGCONT)
     assert "its launcher could not be read" in watch.communicate()[1]
