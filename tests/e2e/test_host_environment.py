@@ -91,7 +91,10 @@ connection.recv(50000)"""
     ):
         session.start(mount=False)
         report = session.run_json("diagnose", "--interval=150ms", "--format=json")
-    assert report["diagnosis"]["verdict"] in ("progressing", "undetermined"), str(report["diagnosis"])
+    diagnosis = report["diagnosis"]
+    assert diagnosis["verdict"] == "stalled", str(diagnosis)
+    [remark] = diagnosis["unobserved"]
+    assert (remark["members"], "the traffic of the socket" in remark["text"]) == ("0", True), str(diagnosis)
 
 
 @run_in_pid_namespace

@@ -1,15 +1,17 @@
 #!/bin/bash
 # The close of a descriptor on the mount returns while a write on a duplicate is blocked. With trigger=0 no write is pending.
+# The option `offset` makes the writes direct: a close that commits staged bytes must wait for them.
 # user: root
 # packages: bindfs
 . "$CASE_COMMON"
 trigger=1
 mkdir remote storage
+touch storage/file
 bindfs -f storage remote &
 server_pid=$!
 wait_until mountpoint -q remote
 start_mounted_session --simulate 1 --export data=remote:rw
-exec 3> mnt/nodes/@all:timeout=80s/files/data/file
+exec 3<> mnt/nodes/@all:offset=0:timeout=80s/files/data/file
 kill -STOP "$server_pid"
 is_server_stopped() { ! grep -qv ') T ' /proc/"$server_pid"/task/*/stat; }
 wait_until is_server_stopped
