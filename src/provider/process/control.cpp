@@ -259,8 +259,8 @@ void ProcessController::poll_processes(const std::stop_token& stop_token) {
       const TrackedPointer& tracked = position->second;
       // Only this thread erases, so `position` stays valid. A command has a reference until it ends.
       const bool is_due = tracked->poll_time <= Clock::now() && tracked.use_count() == 1;
-      if (is_due) {
-        const std::lock_guard tracked_lock(tracked->mutex);
+      // Commands lock the two mutexes in the other order.
+      if (std::unique_lock tracked_lock(tracked->mutex, std::defer_lock); is_due && tracked_lock.try_lock()) {
         lock.unlock();
         poll_process(*tracked);
         lock.lock();
