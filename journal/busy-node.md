@@ -59,3 +59,22 @@ A rank costs about 175 us of CPU time, and the floor about 33 us. Reaching twice
 in one time slice. A profile shows no single cause: opens and reads under `/proc`, the handoffs between the worker and its
 tracer, arming the timer and unwinding each take 7-15%. The next steps are to keep a rank's `/proc` descriptors
 open between reads, and to reuse the text of a stack whose return addresses have not changed.
+
+## Against release 0.2.0
+
+Commits b886cd8 and 8f7a504 alternated with 0.2.0 on 30 cores. A cell is the range of three runs, in ms.
+
+| Measure | 0.2.0 | b886cd8 | 0.2.0, no perf | 8f7a504, no perf | Floor |
+| --- | --- | --- | --- | --- | --- |
+| **30 ranks, open plus read, p50** | 4.0-4.5 | 1.6-1.7 | 7.2-10.4 | 2.7-3.2 | 0.9-1.1 |
+| The same, p99 | 10.8-11.9 | 5.6-5.9 | 15.7-17.4 | 15.7-16.2 | 6.9-7.6 |
+| The same, p99.9 | 14.7-16.8 | 7.0-8.5 | 20.8-21.5 | 19-32 | 7.4-8.8 |
+| The same, first after `tgfs up` | 28-40 | 4.8-11.8 | 37-47 | 12-15 | |
+| 30 ranks, `tgfs up` | 48-52 | 63-65 | 53-57 | 55-62 | |
+| 30 ranks, read of an open group, p50 | 5.9-6.6 | 1.2-1.4 | 6.9-7.1 | 2.2-2.4 | |
+| 30 ranks, node server's CPU time for each rank, us | 292-339 | 109-118 | 260-282 | 122-141 | |
+| 120 ranks, open plus read, p50 | 33.0 | 17.6-17.9 | 32.9 | 12.8-16.7 | 14.8-17.6 |
+| The same, worst | 41-45 | 25-43 | 65-69 | 69-81 | 26-34 |
+| 120 ranks, node server's CPU time for each rank, us | 578-621 | 274-327 | 614-647 | 557-602 | |
+
+`tgfs up` is slower than in 0.2.0 because it prepares the first read.

@@ -97,3 +97,15 @@ Linux patches that hook in at the first event.
 
 So the likely cause is the emulator's lost patch, as in the freeze of x86-64. The panic itself was not reproduced. Every machine now
 holds one event open.
+
+## Partial runs before 0.5.0
+
+| commit | tests | `x86_64` | `aarch64` | `aarch64-64k` |
+| --- | --- | --- | --- | --- |
+| d3881fd | Nearly all, on an overloaded host | 459 passed, 3 failed | 449 passed; four timeouts, two `undetermined` hangs | 447 passed; six timeouts, four `undetermined` hangs |
+| fefe657 | Some unit tests | 71 passed | 58 passed, and one kernel panic, probably caused by QEMU | 77 passed |
+| fefe657 | Some end-to-end tests | 132 passed | 53 passed | |
+| fefe657 | The cases of files | 136 passed; three timeouts, and four lack a package | | |
+| 9d71a07 | Real processes, the mount, MPI, Yama, and some scenarios and cases | 128 passed | | |
+
+Both tests of the mixed session passed on fefe657.

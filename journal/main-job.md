@@ -44,3 +44,26 @@ It is two trips, each above the floor, so it cannot be under 2.5x unless each is
 would make it one trip. That was rejected: a read must see the members as they are when it is called.
 
 [one-round-trip.md](one-round-trip.md) has the design that later replaced this decision.
+
+## Against release 0.2.0
+
+Commit 9ecf531 alternated with 0.2.0 (commit 0965db2) and 4612f9e: 16,000 simulated nodes on 32 cores, 200 checked samples a run.
+A cell is the range of three runs, in ms.
+
+| Measure | 4612f9e | 0.2.0 | 9ecf531 | Against the floor |
+| --- | --- | --- | --- | --- |
+| Floor, p50 and p99 | 26-27, 30-31 | 27-29, 30-34 | 25-27, 27-30 | |
+| **Open plus read, p50** | 127-140 | 81-88 | 61-64 | 2.40-2.45x |
+| Open plus read, p99 | 140-156 | 91-99 | 68-72 | 2.37-2.50x |
+| Read of an open group, p50 | 67-79 | 71-77 | 58-62 | 2.28-2.36x |
+| First open plus read after launch | 188-221 | 88-95 | 77-81 | |
+| Open plus read of one rank, p50 of 20 | 57-62 | 1.3-1.4 | 56-60 | |
+| `tgfs stacks --format folded`, p50 of 5 | 260-271 | 101-106 | 72-76 | |
+| Operation during which a relay is killed, worst of 4 | | 102-121 | 97-116 | |
+| The same while the relay holds replies | | 149-156 | 179-373 | |
+| Operation during which a relay is paused, worst of 4 | | 296-310 | 149-166 | |
+| Launch to first answer, s | 6.3-6.5 | 3.4-3.7 | 2.1-2.2 | |
+| Bytes into the front end for a read, KB | 399 | 399 | 399-401 | |
+
+Two rows are slower than in 0.2.0. Opening one rank now asks every node, to detect a rank that two nodes claim.
+For a relay that is killed while it holds replies, the cause is unknown.
