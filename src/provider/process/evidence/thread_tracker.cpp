@@ -128,7 +128,8 @@ HiddenWaker find_hidden_waker(const ThreadSample& sample, const evidence::Thread
 bool is_mpi_service_thread(const ThreadSample& sample) {
   // A program can run its own loop of libevent, whose callbacks are on no stack while it waits.
   const auto is_started_by_mpi = [](const FrameSample& frame) {
-    return frame.is_mpi_library && !frame.frame.file->get_name().starts_with("libevent");
+    const auto& file = frame.frame.file;
+    return frame.is_mpi_library && !(file && file->get_name().starts_with("libevent"));
   };
   return sample.is_complete && std::ranges::any_of(sample.frames, is_started_by_mpi) &&
          std::ranges::all_of(sample.frames, [](const FrameSample& frame) {
