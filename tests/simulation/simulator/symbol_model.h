@@ -11,8 +11,7 @@ namespace tgfs::simulation {
 struct NodeExecutable {
   AnswerQuality quality = AnswerQuality::kFull;
   bool is_provisional = false;
-  std::string
-      version;  // Nodes with different versions have different files, whose functions claim equal labels.
+  std::string version;  // Nodes with different versions have different files, and so different function IDs.
   TimePoint stuck_until;        // No read returns before this time.
   bool has_progress = false;    // A stuck read is slow, not hung.
   uint32_t answered_count = 0;  // Of questions.
