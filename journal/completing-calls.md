@@ -88,3 +88,19 @@ and up to 1,000 signals a second, the longest wait of 200 ms fell from 6,836 to 
 - **`SIGKILL` of the tracer.** Any call overwrites the result register, so only code in the target could add the first count.
 - **The bias of samples** at `kernel.perf_event_paranoid` 2: the kernel refuses an event that fires in it. An interrupt has no bias, but would give
   every read of a stack the races above. So `status` names the bias.
+
+## Threads that keep waking
+
+A value that takes several reads needs all writing threads at rest at once. With no sleeping thread ever stopped, the control of
+`python_global_under_load` failed: 16 threads that sleep 0.1 ms, on 2 cores, are almost never found running. One run each, of 8 s:
+
+| design | median and worst read, ms |
+| --- | --- |
+| 0.4.0, which stopped them asleep | 95, 342 |
+| Stop a thread only while it runs | 2,595-4,521, and a timeout at the third read |
+| After 100 ms, interrupt the sleep of each thread that was the first found awake twice | 862, 1,820 |
+| The same, without timers | 1,054, 1,853 |
+| After 100 ms, interrupt the sleep of all threads that were found awake twice (chosen) | 171, 340 |
+
+The wrong guess was the timer. A trace showed that an attempt took 500 ms while some threads were interrupted and others awaited,
+and 4 ms once all were interrupted.

@@ -21,6 +21,9 @@ constexpr Duration kWakeupRetryTime = std::chrono::seconds(4);
 constexpr Duration kSharedTracerTimeout = std::chrono::milliseconds(100);
 // A sleeping thread that has ended this many attempts is stopped when it next runs.
 constexpr int kMaxWakeupCount = 2;
+// Threads that run only for microseconds are rarely found running, and never all at once. After this time,
+// such a thread is interrupted in its sleep.
+constexpr Duration kAwaitedWakeupTime = std::chrono::milliseconds(100);
 constexpr size_t kMaxConcurrentTracerCount = 32;
 // Bounds the memory of the copies.
 constexpr size_t kMaxConcurrentThreadCount = 64;
@@ -147,11 +150,14 @@ Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid
     return takers.size();
   };
   const TimePoint retry_end_time = Clock::now() + kWakeupRetryTime;
-  std::map<const SnapshotTaker*, int> wakeup_counts;
+  const TimePoint interruption_time = Clock::now() + kAwaitedWakeupTime;
+  std::map<const SnapshotTaker*, int> wakeup_counts;  // Only of the first thread that each check finds awake.
+  std::map<const SnapshotTaker*, int> total_wakeup_counts;
   int pause_count = 0;
   for (int attempt = 0; attempt == 0 || Clock::now() < deadline; ++attempt) {
     if ((Clock::now() < retry_end_time ? pause_count : attempt) >= kMaxPauseCount) break;
     const size_t count = add_threads();
+    const bool may_interrupt_sleep = arch::kCanAlwaysCompleteCalls && Clock::now() >= interruption_time;
     const TimePoint attempt_deadline = attempt == 0 && count > 1 && count <= kMaxConcurrentTracerCount
                                            ? std::min(deadline, Clock::now() + kSharedTracerTimeout)
                                            : deadline;
@@ -164,8 +170,10 @@ Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid
     for (const auto& phase : phases) {
       const auto pause_thread = [&](size_t index) -> StepTask<Status> {
         SnapshotTaker& taker = *phase[index];
+        const bool interrupts_sleep = may_interrupt_sleep && total_wakeup_counts[&taker] >= kMaxWakeupCount;
         taker.options = {.needs_stop = true,
-                         .awaits_wakeup = wakeup_counts[&taker] >= kMaxWakeupCount,
+                         .awaits_wakeup = interrupts_sleep || wakeup_counts[&taker] >= kMaxWakeupCount,
+                         .interrupts_sleep = interrupts_sleep,
                          .has_concurrent_stops = attempt > 0 && count > 1,
                          .deadline = attempt_deadline};
         auto task = taker.take_snapshot();
@@ -177,10 +185,15 @@ Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid
       if (status) status = run_concurrently(phase.size(), max_count, pause_thread).take_result();
     }
     const bool is_consistent = status && add_threads() == count && read();
-    const auto woken =
-        std::find_if_not(paused.rbegin(), paused.rend(), std::mem_fn(&SnapshotTaker::is_still_paused));
-    if (woken != paused.rend() && !(*woken)->user_registers) ++wakeup_counts[*woken];
-    const bool is_paused = status && woken == paused.rend();
+    bool is_paused = status.has_value();
+    for (auto taker = paused.rbegin(); taker != paused.rend(); ++taker) {
+      if ((*taker)->is_still_paused()) continue;
+      if (!(*taker)->user_registers) {
+        ++total_wakeup_counts[*taker];
+        wakeup_counts[*taker] += is_paused ? 1 : 0;
+      }
+      is_paused = false;
+    }
     pause_count += is_paused ? 1 : 0;
     for (SnapshotTaker* taker : paused) taker->advance_release();
     for (SnapshotTaker* taker : paused) run_steps([&] { return taker->advance_release(); });

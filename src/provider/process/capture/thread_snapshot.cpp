@@ -83,7 +83,8 @@ StepTask<Status> SnapshotTaker::take_snapshot() {
       timer_.reset();
     } else if (stop_) {
       // The caller's other tasks join the same tracer.
-      if (!std::exchange(options.awaits_wakeup, false)) co_yield kImmediately;
+      if (!options.awaits_wakeup) co_yield kImmediately;
+      options.awaits_wakeup &= options.interrupts_sleep;
       while (stop_->poll_state() == ThreadStop::State::kWaiting && Clock::now() < attempt_deadline)
         co_yield stop_->get_next_poll_time();
       is_complete = copy_stopped_thread();
@@ -274,7 +275,8 @@ Result<bool> SnapshotTaker::start_stop(int signal_number) {
       .needs_vector_registers = options.keeps_registers,
       .max_pause = max_pause,
       // The exit of a child that was just forked could coincide with that of a tracer that gives up.
-      .max_sleep = options.awaits_wakeup || has_bystanders_ ? kMaxAwaitedSleep : Duration()});
+      .max_sleep = options.awaits_wakeup || has_bystanders_ ? kMaxAwaitedSleep : Duration(),
+      .interrupts_sleep = options.awaits_wakeup && options.interrupts_sleep});
   return false;
 }
 

@@ -33,14 +33,16 @@ struct CaptureOptions {
   bool traces_stopped_thread = false;
   // Waits briefly for a sleeping thread to run, and stops it then. Such a stop shares no tracer.
   bool awaits_wakeup = false;
+  // With `awaits_wakeup`, stops the thread without that wait.
+  bool interrupts_sleep = false;
   bool has_concurrent_stops = false;  // Other tracers need the process's other threads meanwhile.
   bool forbids_stop = false;          // Fails with ECANCELED instead.
   bool defers_release = false;        // Stopped threads may resume just after the capture has finished.
   TimePoint deadline = kNever;
 };
 
-// Has three sources: the memory of a sleeping thread, a sample from a UserModeTimer, and a ptrace stop. Never
-// wakes a sleeping thread.
+// Has three sources: the memory of a sleeping thread, a sample from a UserModeTimer, and a ptrace stop. Wakes
+// a sleeping thread only with `interrupts_sleep`.
 class SnapshotTaker {
  public:
   SnapshotTaker(CaptureTarget& target, pid_t thread_id, const CaptureOptions& initial_options,

@@ -144,7 +144,7 @@ class Tracee : private StopRequest {
   // Also applies to an abandoned thread or a bystander, whose stop allows its detach.
   void interrupt_if_running() {
     if (!may_stop() || needs_tracer()) return;
-    if (is_in_context(*process, thread_id, std::nullopt)) {
+    if (interrupts_sleep || is_in_context(*process, thread_id, std::nullopt)) {
       is_interrupted_ = ptrace(PTRACE_INTERRUPT, thread_id, nullptr, nullptr) == 0;
       deadline_ = Clock::now() + kStopTimeout;
     } else if (state == State::kWaiting) {

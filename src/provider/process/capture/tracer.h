@@ -22,6 +22,7 @@ struct StopRequest {
   bool needs_vector_registers = false;
   Duration max_pause{};
   Duration max_sleep{};
+  bool interrupts_sleep = false;  // Wakes a sleeping thread after all, and restarts its call. Needs no timer.
 };
 
 struct StopResult {
