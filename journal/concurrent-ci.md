@@ -25,6 +25,10 @@ lock that the other test stages share. They need 104 s one after another, so the
 `check_known_issue` gives the one check that shows a bug its own exit status. Every other failure of such a case is a failure,
 and its control runs too.
 
+With warm caches, a fresh clone of 6ca8316 took 714 s: 71 s for the builds, linters and fuzzers, and then 643 s for `make test`
+beside the sanitizers' tests (496 and 558 s) and the emulated ones (121 s). One control failed in that run, and showed a real
+regression ([threads that keep waking](completing-calls.md#threads-that-keep-waking)).
+
 ## What failed
 
 - The sanitizer builds had a precompiled header. It contains absolute paths, so I removed it for ccache's sake, without a
