@@ -157,7 +157,9 @@ Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid
   for (int attempt = 0; attempt == 0 || Clock::now() < deadline; ++attempt) {
     if ((Clock::now() < retry_end_time ? pause_count : attempt) >= kMaxPauseCount) break;
     const size_t count = add_threads();
-    const bool may_interrupt_sleep = arch::kCanAlwaysCompleteCalls && Clock::now() >= interruption_time;
+    // One sleep of a single thread is long enough for a read.
+    const bool may_interrupt_sleep =
+        arch::kCanAlwaysCompleteCalls && count > 1 && Clock::now() >= interruption_time;
     const TimePoint attempt_deadline = attempt == 0 && count > 1 && count <= kMaxConcurrentTracerCount
                                            ? std::min(deadline, Clock::now() + kSharedTracerTimeout)
                                            : deadline;
@@ -186,11 +188,12 @@ Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid
     }
     const bool is_consistent = status && add_threads() == count && read();
     bool is_paused = status.has_value();
-    for (auto taker = paused.rbegin(); taker != paused.rend(); ++taker) {
-      if ((*taker)->is_still_paused()) continue;
-      if (!(*taker)->user_registers) {
-        ++total_wakeup_counts[*taker];
-        wakeup_counts[*taker] += is_paused ? 1 : 0;
+    std::ranges::reverse(paused);
+    for (SnapshotTaker* taker : paused) {
+      if (taker->is_still_paused()) continue;
+      if (!taker->user_registers) {
+        ++total_wakeup_counts[taker];
+        wakeup_counts[taker] += is_paused ? 1 : 0;
       }
       is_paused = false;
     }
