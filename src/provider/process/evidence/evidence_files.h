@@ -34,7 +34,7 @@ class ProgressTracker {
  private:
   struct Baseline {
     std::shared_ptr<std::mutex> mutex;  // Shared with the previous baseline, which the same read uses.
-    ProcessObserver observer;
+    ProcessObserver observer{/*is_child=*/false, /*later_round_count=*/1};
     SwitchCounter switches;
   };
 

@@ -17,7 +17,7 @@ using evidence::WaitKind;
 constexpr size_t kLoopSampleCount = 32;
 constexpr size_t kCallSampleCount = 4;
 constexpr Duration kSampleGap = std::chrono::microseconds(100);
-// In one read. It does not limit the first quarter of the samples.
+// In one read. It does not limit the samples that a result needs.
 constexpr Duration kMaxSamplingTime = std::chrono::milliseconds(160);
 // The allocator of a runtime changes fewer pages than this without any progress.
 constexpr size_t kMinComputedPageCount = 8;
@@ -86,7 +86,7 @@ Status ProcessObserver::start_round(const Process& process, const EvidenceSource
   for (const auto& [thread_id, observed] : threads_)
     byte_count += sizeof(observed) + observed.tracker.count_bytes();
   Status status = reservation_->resize(byte_count);
-  if (!status) *this = ProcessObserver(is_child_);
+  if (!status) *this = ProcessObserver(is_child_, later_round_count_);
   return status;
 }
 
@@ -207,7 +207,7 @@ void ProcessObserver::take_more_samples(ThreadSampler& sampler, ObservedThread& 
   const size_t max_count = is_in_call ? kCallSampleCount : kLoopSampleCount;
   // A verdict needs a number of samples, however long they take on a slow or saturated host.
   const bool is_decisive = samples.front().thread_id == main_thread_id_ || is_alone(observed);
-  const size_t min_count = is_decisive && round_count_ > 0 ? max_count / 4 : 0;
+  const size_t min_count = is_decisive && round_count_ > 0 ? max_count / later_round_count_ : 0;
   // Further samples of one sleep would be equal.
   while (samples.size() < max_count &&
          (samples.back().wait.kind == WaitKind::kNone || samples.back().wait.timeout_ms == 1) &&

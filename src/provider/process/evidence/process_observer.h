@@ -10,7 +10,9 @@ namespace tgfs::process {
 // Not thread-safe.
 class ProcessObserver {
  public:
-  explicit ProcessObserver(bool is_child = false) : is_child_(is_child) {}
+  // `later_round_count` is the least number of rounds after the first that must give a result.
+  explicit ProcessObserver(bool is_child = false, size_t later_round_count = 4)
+      : is_child_(is_child), later_round_count_(later_round_count) {}
 
   // Takes the samples of a round. Returns ENOMEM, and starts afresh, if its history exceeds the memory
   // budget.
@@ -44,6 +46,7 @@ class ProcessObserver {
   bool has_other_active_thread(const ObservedThread& observed) const;
 
   bool is_child_;
+  size_t later_round_count_;
   std::map<pid_t, ObservedThread> threads_;
   pid_t main_thread_id_ = 0;
   RangeSet thread_addresses_;  // As in ThreadSampler.
