@@ -13,7 +13,7 @@
 
 namespace tgfs {
 
-// Identifies an authenticated connection that carries whole messages in order. Never reused.
+// Identifies an authenticated connection that carries whole messages. Never reused.
 using LinkId = uint64_t;
 inline constexpr LinkId kNoLink = 0;
 
@@ -32,13 +32,22 @@ class Environment {
 
   // Starts to connect to `address` (HOST:PORT). Messages can be sent at once. Failure closes the link.
   virtual LinkId open_link(const std::string& address) = 0;
-  // Does nothing if `link` is closed.
+  // The messages of a link arrive in the order of these calls. Does nothing if `link` is closed.
   virtual void send_message(LinkId link, std::string_view message) = 0;
+  // Bulk messages keep their order, and follow all earlier messages of `link`. A later `send_message` can
+  // overtake them, so no other message may depend on one. Does nothing if `link` is closed.
+  virtual void send_bulk_message(LinkId link, std::string_view message) { send_message(link, message); }
+  // For AwaitedResponse. The calls come in pairs, and do nothing if `link` is closed.
+  virtual void begin_response_wait(LinkId /*link*/) {}
+  virtual void end_response_wait(LinkId /*link*/) {}
   // Discards unsent messages. No further event of `link` is delivered. Does nothing if `link` is closed.
   virtual void close_link(LinkId link) = 0;
   // Returns whether the peer's host has not accepted the connection, or has left data unacknowledged for a
   // retransmission timeout. The host of a paused or busy daemon is not silent. False if `link` is closed.
   virtual bool is_host_silent(LinkId /*link*/) { return false; }
+  // Returns for how long the peer's host has acknowledged nothing although it has something to acknowledge.
+  // A live host can delay an acknowledgment for 40 ms. 0 if `link` is closed or has no AwaitedResponse.
+  virtual Duration get_host_silence(LinkId /*link*/) { return {}; }
   // Returns whether the network delays the link's messages although the peer's host answers: a large message
   // is in transit, or packets are being lost. The peer's silence is then no evidence about it.
   virtual bool is_link_congested(LinkId /*link*/) { return false; }

@@ -166,7 +166,8 @@ void Router::send_request(Gather& gather, const RoutePointer& route, Peer& peer,
                              .proxy = is_proxy ? peer.daemon : nullptr,
                              .link = link,
                              .awaited = targets,
-                             .send_time = get_running_time(now)});
+                             .send_time = get_running_time(now),
+                             .response = {environment_, link}});
   // A relay whose nodes answer in time needs no tick.
   if (route->role == Role::kRelay || !peer.has_answered || peer.probe_age)
     next_tick_ = std::min(next_tick_, now + get_tick_interval());
@@ -224,6 +225,7 @@ void Router::handle_reply(Peer& peer, Reply& reply) {
   RangeSet given_up = unreachable | reply.declined;
   attempt.awaited -= reply.result.covered;
   attempt.awaited -= given_up;
+  if (attempt.awaited.empty()) attempt.response = {};
   if (!reply.declined.empty()) {
     if (attempt.proxy) peer.overload_time_left = timing_.heartbeat_interval;
     const RoutePointer route = attempt.route;
@@ -380,6 +382,7 @@ void Router::retry_failed_attempts() {
         log_event("bypassing the relay at {}, which is {}", peer.daemon->address,
                   get_health_name(peer.health));
       const RangeSet targets = std::exchange(attempt.awaited, {});
+      attempt.response = {};
       if (!attempt.is_confirmation)
         repeat_attempt(gather, index, find_unhedged_targets(gather, index, targets));
       retried |= targets;

@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "base/common/awaited_response.h"
 #include "protocol/overlay/hedge_policy.h"
 #include "protocol/overlay/messages.h"
 #include "protocol/overlay/peer_table.h"
@@ -78,6 +79,7 @@ class Router {
     bool has_reply = false;
     bool is_hedged = false;
     bool is_confirmation = false;  // See `confirm_failures`.
+    AwaitedResponse response;      // Until `awaited` is empty.
 
     // Once a relay has confirmed a request, each of its replies shows progress, whichever request it is for.
     Duration get_progress_time(const Peer& peer) const {

@@ -71,7 +71,7 @@ LinkId DaemonProcess::add_socket(const Socket& socket, bool is_announced) {
 
 void DaemonProcess::receive_packet(const Socket& socket, const Packet& packet) {
   const HostIndex sender = socket.get_peer()->host;
-  if (packet.kind == Packet::Kind::kMessage) {
+  if (packet.has_message()) {
     if (scheduler_.is_tracing())
       scheduler_.print_trace("  {} -> {}: {}", sender, host_, describe_message(packet.message));
     links_.at(socket->link).is_announced = true;
@@ -104,13 +104,21 @@ LinkId DaemonProcess::open_link(const std::string& address) {
 }
 
 void DaemonProcess::send_message(LinkId link, std::string_view message) {
+  send_packet(link, Packet::Kind::kMessage, message);
+}
+
+void DaemonProcess::send_bulk_message(LinkId link, std::string_view message) {
+  send_packet(link, Packet::Kind::kBulkMessage, message);
+}
+
+void DaemonProcess::send_packet(LinkId link, Packet::Kind kind, std::string_view message) {
   const auto found = links_.find(link);
   if (found == links_.end()) return;
   scheduler_.check(message.size() <= kMaxMessageBytes, "host {} sent a message of {} bytes", host_,
                    message.size());
   ++usage_.sent_message_count;
   usage_.sent_bytes += message.size();
-  network_.send_message(found->second.socket, message);
+  network_.send_message(found->second.socket, kind, message);
 }
 
 void DaemonProcess::close_link(LinkId link) {

@@ -55,6 +55,7 @@ class DaemonProcess final : public Environment {
   void set_wakeup(TimePoint time) override;
   LinkId open_link(const std::string& address) override;
   void send_message(LinkId link, std::string_view message) override;
+  void send_bulk_message(LinkId link, std::string_view message) override;
   void close_link(LinkId link) override;
   bool is_host_silent(LinkId link) override;
   void run_blocking(std::function<void()> work, std::function<void()> on_done) override;
@@ -66,6 +67,7 @@ class DaemonProcess final : public Environment {
     bool is_announced = false;
   };
 
+  void send_packet(LinkId link, Packet::Kind kind, std::string_view message);
   void terminate(bool should_flush, bool should_notify_peers);
 
   Scheduler& scheduler_;

@@ -26,14 +26,14 @@ Socket Network::open_connection(DaemonProcess& process, const std::string& addre
   return socket;
 }
 
-void Network::send_message(const Socket& sender, std::string_view message) {
+void Network::send_message(const Socket& sender, Packet::Kind kind, std::string_view message) {
   sender->retransmission_time =
       is_cut(sender) ? std::min(sender->retransmission_time, scheduler_.get_time() + 200ms) : kNever;
   const bool is_lost = scheduler_.draw_percent(message_faults_.loss_percent);
   const bool is_duplicated = scheduler_.draw_percent(message_faults_.duplication_percent);
   const bool is_reordered = scheduler_.draw_percent(message_faults_.reordering_percent);
   if (is_lost || is_duplicated || is_reordered) damaged_sockets_.push_back(sender);
-  if (!is_lost && !is_reordered) send_packet(sender.get_peer(), Packet::Kind::kMessage, message);
+  if (!is_lost && !is_reordered) send_packet(sender.get_peer(), kind, message);
   if (!is_duplicated && !is_reordered) return;
   scheduler_.schedule_after(scheduler_.draw_duration(10us, 5s), [this, sender, copy = std::string(message)] {
     send_packet(sender.get_peer(), Packet::Kind::kMessage, copy);
@@ -107,9 +107,15 @@ void Network::send_packet(const Socket& receiver, Packet::Kind kind, std::string
   const TimePoint now = scheduler_.get_time();
   TimePoint arrival_time = now + scheduler_.draw_duration(20us, max_latency_);
   if (!added_latencies_.empty()) arrival_time += added_latencies_[receiver->host];
-  if (!receiver->incoming.empty())
-    arrival_time = std::max(arrival_time, receiver->incoming.back().arrival_time);
-  receiver->incoming.push_back({kind, std::string(message), now, arrival_time});
+  if (kind == Packet::Kind::kBulkMessage) arrival_time += scheduler_.draw_duration(20us, 4 * max_latency_);
+  // A message overtakes the bulk messages that would arrive after it.
+  const auto previous =
+      std::find_if(receiver->incoming.rbegin(), receiver->incoming.rend(), [&](const Packet& packet) {
+        return kind != Packet::Kind::kMessage || packet.kind != Packet::Kind::kBulkMessage ||
+               packet.arrival_time <= arrival_time;
+      });
+  if (previous != receiver->incoming.rend()) arrival_time = std::max(arrival_time, previous->arrival_time);
+  receiver->incoming.insert(previous.base(), {kind, std::string(message), now, arrival_time});
   scheduler_.schedule_at(arrival_time, [this, receiver] { deliver_packets(receiver); });
 }
 
@@ -155,7 +161,7 @@ void Network::deliver_packet(const Socket& receiver, const Packet& packet) {
     listener.add_socket(receiver, /*is_announced=*/false);
   } else if (receiver->process != nullptr) {
     receiver->process->receive_packet(receiver, packet);
-  } else if (packet.kind == Packet::Kind::kMessage) {
+  } else if (packet.has_message()) {
     send_packet(receiver.get_peer(), Packet::Kind::kReset);
   }
 }

@@ -21,13 +21,15 @@ inline constexpr HostIndex kAnyHost = UINT32_MAX;
 class DaemonProcess;
 
 struct Packet {
-  enum class Kind : uint8_t { kConnect, kMessage, kReset, kRefusal, kNoRoute, kNoDescriptor };
+  enum class Kind : uint8_t { kConnect, kMessage, kBulkMessage, kReset, kRefusal, kNoRoute, kNoDescriptor };
 
   Kind kind = Kind::kMessage;
   std::string message;
   TimePoint send_time;
   TimePoint arrival_time;
   bool is_queued = false;  // It has reached a loaded machine, and `arrival_time` includes the wait there.
+
+  bool has_message() const { return kind == Kind::kMessage || kind == Kind::kBulkMessage; }
 };
 
 struct Connection {
@@ -78,7 +80,7 @@ class Network {
   // With `local_failure`, the connection fails at once with that packet.
   Socket open_connection(DaemonProcess& process, const std::string& address,
                          std::optional<Packet::Kind> local_failure);
-  void send_message(const Socket& sender, std::string_view message);
+  void send_message(const Socket& sender, Packet::Kind kind, std::string_view message);
   // May discard the latest messages, as a full send buffer would.
   void close_socket(const Socket& socket, bool should_flush, bool should_notify_peer);
   // Discards the messages in flight and resets both ends.
