@@ -88,6 +88,10 @@ class Entry {
   virtual bool has_exited() const { return false; }
   // Returns the directory of the real process that this entry belongs to, or null.
   virtual EntryPointer get_process_directory() const { return nullptr; }
+  // For a file of a process: appends the file of the same name of each process in its `children/`.
+  virtual Status append_child_files(std::vector<EntryPointer>& /*files*/, Blocking /*blocking*/) {
+    return {};
+  }
   // Returns the rank of a real job in whose directory this entry was found, or null.
   virtual const QualifiedRank* get_qualified_rank() const { return nullptr; }
   // For a directory of a view: appends each rank that this node claims, also ambiguously, and in whose

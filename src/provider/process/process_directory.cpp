@@ -136,6 +136,14 @@ class ProcessFile : public ProcessEntry {
                                              : make_would_block_error();
   }
 
+  Status append_child_files(std::vector<EntryPointer>& files, Blocking blocking) override {
+    if (blocking == Blocking::kForbidden) return make_would_block_error();
+    return state_->scanner.list_descendants(*process_).map([&](const std::vector<ProcessPointer>& children) {
+      for (const ProcessPointer& child : children)
+        files.push_back(std::make_shared<ProcessFile>(ProcessEntry(state_, child), type_, global_name_));
+    });
+  }
+
   Status write(const WriteRequest& request, Blocking blocking) override {
     if (type_.content != Content::kControl) return Entry::write(request, blocking);
     if (blocking == Blocking::kForbidden) return make_would_block_error();

@@ -4,7 +4,7 @@
 #include <random>
 
 #include "provider/entry/basic_entries.h"
-#include "provider/simulated/workload_table.h"
+#include "provider/simulated/job_description.h"
 
 namespace tgfs {
 namespace {

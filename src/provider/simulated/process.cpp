@@ -17,21 +17,15 @@ void append_steps(std::string& history, uint64_t step_count) {
   for (uint64_t index = 0; index < step_count; ++index) history += "step\n";
 }
 
-Bytes format_only_thread(const Bytes& stack) {
-  std::string text = "thread 0\n";
-  for (std::string_view frames = stack.view; !frames.empty();) {
-    text.append("  ").append(take_line(frames)).push_back('\n');
-  }
-  return make_bytes(std::move(text));
-}
-
 }  // namespace
 
-SimulatedProcess::SimulatedProcess(const JobContext& context, uint32_t rank, uint32_t pid)
-    : context_(&context),
-      rank_(rank),
-      pid_(pid),
-      delay_ms_(context.table->get_delay_ms(*context.job, rank)) {}
+SimulatedProcess::SimulatedProcess(const ProcessIdentity& identity)
+    : context_(identity.job),
+      parent_(identity.parent),
+      rank_(identity.rank),
+      pid_(identity.pid),
+      process_index_(identity.process_index),
+      delay_ms_(is_rank() ? context_->table->get_delay_ms(*context_->job, rank_) : 0) {}
 
 Status SimulatedProcess::apply_command(const ControlCommand& command, LeaseOwner owner,
                                        std::span<const LeaseOwner> open_owners) {
@@ -81,6 +75,7 @@ bool SimulatedProcess::is_stopped() const {
 std::vector<StopHolder>& SimulatedProcess::get_holders() {
   if (!history_) history_ = std::make_unique<History>();
   std::erase_if(history_->holders, [](const StopHolder& holder) { return holder.expiry <= Clock::now(); });
+  if (history_->holders.empty()) history_->stop_time = Clock::now();
   return history_->holders;
 }
 
@@ -127,32 +122,63 @@ Bytes SimulatedProcess::read_history() const {
   return make_bytes(std::move(text));
 }
 
-Bytes SimulatedProcess::read_stack() const {
-  const JobRow& job = *context_->job;
-  return context_->table->get_stack(job, (rank_ + step_count_) % job.rank_count);
+const ProcessRow& SimulatedProcess::get_threads() const {
+  return is_rank() ? context_->job->threads : context_->job->children[process_index_ - 1];
+}
+
+uint32_t SimulatedProcess::get_stack_rank() const {
+  return (rank_ + get_step_count() + (is_rank() ? 0 : parent_->get_step_count())) % context_->job->rank_count;
+}
+
+uint64_t SimulatedProcess::get_stack_time_ms() const {
+  const TimePoint time = is_stopped() ? history_->stop_time : Clock::now();
+  return std::chrono::duration_cast<std::chrono::milliseconds>(time.time_since_epoch()).count();
+}
+
+Bytes SimulatedProcess::read_main_stack(StackForm form) const {
+  const uint32_t rank = get_stack_rank();
+  const StackRow& row = context_->table->get_stack_row(get_threads().front(), rank);
+  return context_->table->get_stack(row, form, *context_,
+                                    {rank, process_index_, 0, row.period_ms == 0 ? 0 : get_stack_time_ms()});
+}
+
+Bytes SimulatedProcess::read_all_stacks(StackForm form) const {
+  if (get_threads().size() == 1) return read_main_stack(form);
+  constexpr size_t kMaxHeaderBytes = 16;
+  ThreadState thread{get_stack_rank(), process_index_, 0, get_stack_time_ms()};
+  absl::InlinedVector<Bytes, 64> stacks;
+  size_t byte_count = 0;
+  for (const ThreadRow& threads : get_threads()) {
+    const StackRow& row = context_->table->get_stack_row(threads, thread.rank);
+    for (uint32_t index = 0; index < threads.count; ++index, ++thread.thread_index) {
+      stacks.push_back(context_->table->get_stack(row, form, *context_, thread));
+      byte_count += stacks.back().view.size() + kMaxHeaderBytes;
+    }
+  }
+  std::string text;
+  text.reserve(byte_count);
+  for (size_t index = 0; index < stacks.size(); ++index) {
+    text.append("thread ").append(fmt::format_int(index).c_str());
+    text.append(stacks[index].view.substr(kMainThreadHeader.size() - 1));
+  }
+  return make_bytes(std::move(text));
 }
 
 Bytes SimulatedProcess::read_communication() const {
-  const JobRow& job = *context_->job;
-  return context_->table->get_communication(job, (rank_ + step_count_) % job.rank_count);
+  return context_->table->get_communication(
+      context_->table->get_stack_row(get_threads().front(), get_stack_rank()));
 }
-
-Bytes SimulatedProcess::read_stack_source() const {
-  const JobRow& job = *context_->job;
-  return context_->table->get_stack_source(job, (rank_ + step_count_) % job.rank_count);
-}
-
-Bytes SimulatedProcess::read_thread_stacks() const { return format_only_thread(read_stack()); }
-
-Bytes SimulatedProcess::read_thread_stacks_source() const { return format_only_thread(read_stack_source()); }
 
 Bytes SimulatedProcess::read_status() const {
   const JobRow& job = *context_->job;
   fmt::memory_buffer text;
-  fmt::format_to(fmt::appender(text),
-                 FMT_COMPILE("job: {}\nrank: {}\nnode: sim{}\npid: {}\nstate: {}\nstep_count: {}\n"),
-                 job.name, rank_, context_->node_index, pid_, is_stopped() ? "stopped" : "running",
-                 step_count_);
+  if (is_rank())
+    fmt::format_to(fmt::appender(text), FMT_COMPILE("job: {}\nrank: {}\n"), context_->name, rank_);
+  fmt::format_to(fmt::appender(text), FMT_COMPILE("node: sim{}\npid: {}\nstate: {}\nstep_count: {}\n"),
+                 context_->node_index, pid_, is_stopped() ? "stopped" : "running", get_step_count());
+  if (const uint32_t rack_size = context_->table->rack_size; rack_size != 0)
+    fmt::format_to(fmt::appender(text), "{}: {}\n", kRackFieldName, context_->node_index / rack_size);
+  if (!is_rank()) return make_bytes(fmt::format("{}parent_pid: {}\n", fmt::to_string(text), parent_->pid_));
   for (const FieldRule& field : job.fields) {
     fmt::format_to(fmt::appender(text), FMT_COMPILE("{}: {}\n"), field.name,
                    field.base + field.compute_remainder(rank_));
@@ -172,7 +198,7 @@ Bytes SimulatedProcess::read_wait() const {
 
 Bytes SimulatedProcess::read_progress() const {
   const auto has_changed = std::exchange(has_new_step_, false);
-  return make_bytes(fmt::format("step_count: {}\nstate_changed: {}\n", step_count_,
+  return make_bytes(fmt::format("step_count: {}\nstate_changed: {}\n", get_step_count(),
                                 has_changed ? fmt::to_string(*has_changed) : "unknown"));
 }
 
@@ -222,11 +248,11 @@ Bytes SimulatedProcess::read_registers() const {
   const uint64_t stack_pointer = kStackAddress + rank_ * kFrameBytes;
   return make_bytes(fmt::format("rip: {:#018x}\nrsp: {:#018x}\nrbp: {:#018x}\nrax: {:#018x}\nrdi: {:#018x}\n",
                                 kTextAddress + 4 * step_count_, stack_pointer, stack_pointer + kFrameBytes,
-                                step_count_, rank_));
+                                get_step_count(), rank_));
 }
 
 Bytes SimulatedProcess::read_command_line() const {
-  return make_bytes(fmt::format("./{} --ranks {}\n", context_->job->name, context_->job->rank_count));
+  return make_bytes(fmt::format("./{} --ranks {}\n", context_->name, context_->job->rank_count));
 }
 
 }  // namespace tgfs

@@ -18,12 +18,12 @@ namespace tgfs {
 // The lines of `status` that precede the workload's fields.
 inline constexpr std::array<std::string_view, 6> kStatusFieldNames{"job", "rank",  "node",
                                                                    "pid", "state", "step_count"};
+// Follows those in a workload that has racks.
+inline constexpr std::string_view kRackFieldName = "rack";
 
 // What the processes of one job on one node have in common.
-struct JobContext {
+struct JobContext : JobLocation {
   const WorkloadTable* table = nullptr;
-  const JobRow* job = nullptr;
-  uint32_t node_index = 0;
   mutable std::atomic<uint32_t> exited_process_count = 0;
   // Processes in equal states share one text while a read holds it. The key is the stack in the table,
   // whether the process is stopped, and whether it has stepped.
@@ -32,25 +32,36 @@ struct JobContext {
   mutable std::mutex mutex;
 };
 
-// Only `has_exited` may run concurrently with `apply_command`.
+class SimulatedProcess;
+
+// The pointers outlive the process.
+struct ProcessIdentity {
+  const JobContext* job = nullptr;
+  uint32_t rank = 0;
+  uint32_t pid = 0;
+  const SimulatedProcess* parent = nullptr;  // Null for a rank.
+  uint32_t process_index = 0;                // As in ThreadState.
+};
+
+// Only `has_exited` and the calls of its children may run concurrently with `apply_command`.
 class SimulatedProcess {
  public:
-  // `context` outlives the process.
-  SimulatedProcess(const JobContext& context, uint32_t rank, uint32_t pid);
+  explicit SimulatedProcess(const ProcessIdentity& identity);
 
   const JobContext& get_context() const { return *context_; }
   uint32_t get_rank() const { return rank_; }
   uint32_t get_pid() const { return pid_; }
+  bool is_rank() const { return parent_ == nullptr; }
   Duration get_delay() const { return std::chrono::milliseconds(delay_ms_); }
   bool has_exited() const { return state_ == State::kExited; }
 
   Status apply_command(const ControlCommand& command, LeaseOwner owner,
                        std::span<const LeaseOwner> open_owners);
 
-  Bytes read_stack() const;
-  Bytes read_stack_source() const;
-  Bytes read_thread_stacks() const;
-  Bytes read_thread_stacks_source() const;
+  Bytes read_stack() const { return read_main_stack(StackForm::kPlain); }
+  Bytes read_stack_source() const { return read_main_stack(StackForm::kSource); }
+  Bytes read_thread_stacks() const { return read_all_stacks(StackForm::kWithHeader); }
+  Bytes read_thread_stacks_source() const { return read_all_stacks(StackForm::kSourceWithHeader); }
   Bytes read_status() const;
   Bytes read_registers() const;
   Bytes read_command_line() const;
@@ -70,8 +81,16 @@ class SimulatedProcess {
     std::string lines;  // A line that is a number stands for so many `step` commands.
     uint64_t step_count = 0;
     std::vector<StopHolder> holders;
+    TimePoint stop_time;  // When the first of `holders` was added.
   };
 
+  const ProcessRow& get_threads() const;
+  // Returns the rank whose initial stacks this process has now.
+  uint32_t get_stack_rank() const;
+  // Returns the time that chooses the endings of stacks. It stands still during a stop.
+  uint64_t get_stack_time_ms() const;
+  Bytes read_main_stack(StackForm form) const;
+  Bytes read_all_stacks(StackForm form) const;
   std::string format_evidence(std::string_view stack, std::optional<bool> has_stepped) const;
   void apply_signal(int signal_number);
   bool is_stopped() const;
@@ -81,13 +100,15 @@ class SimulatedProcess {
   void record_command(std::string_view line);
 
   const JobContext* context_;
+  const SimulatedProcess* parent_;
   uint32_t rank_;
   uint32_t pid_;
+  uint32_t process_index_;
   uint32_t delay_ms_;
   std::atomic<State> state_ = State::kAlive;
   // Whether there was a step since the last read of `progress`. Empty before the first.
   mutable std::optional<bool> has_new_step_;
-  uint64_t step_count_ = 0;
+  std::atomic<uint64_t> step_count_ = 0;
   std::unique_ptr<History> history_;
 };
 

@@ -41,11 +41,14 @@ constexpr std::array<FileDefinition, 16> kFiles{
      {"history", &SimulatedProcess::read_history}}};
 constexpr const FileDefinition& kStackFile = kFiles[0];
 
+constexpr std::string_view kChildrenName = "children";
+
 class ProcessFile final : public Entry {
  public:
   ProcessFile(SimulatedProcess& process, const FileDefinition& definition)
       : process_(&process), definition_(&definition) {}
 
+  Status append_child_files(std::vector<EntryPointer>& files, Blocking blocking) override;
   Attributes get_attributes() const override { return definition_->get_attributes(); }
   bool is_shareable() const override { return true; }
   uint64_t get_ordering_key() const override { return process_->get_pid(); }
@@ -95,17 +98,10 @@ class EvidenceFile final : public Entry {
   std::optional<uint64_t> first_step_count_;
 };
 
-struct ProcessIdentity {
-  const JobContext* job;
-  uint32_t rank;
-  uint32_t pid;
-};
-
 // The directory and its `stack` are parts of their LocalJob, so that opening all stacks allocates nothing.
 class ProcessDirectory final : public Directory {
  public:
-  explicit ProcessDirectory(const ProcessIdentity& identity)
-      : process_(*identity.job, identity.rank, identity.pid) {}
+  explicit ProcessDirectory(const ProcessIdentity& identity) : process_(identity) {}
 
   SimulatedProcess& get_process() { return process_; }
   bool has_exited() const override { return process_.has_exited(); }
@@ -119,10 +115,15 @@ class ProcessDirectory final : public Directory {
     entries.push_back({std::string(kEvidenceName), kReadOnlyFileAttributes});
     for (const FileDefinition& file : kFiles)
       entries.push_back({std::string(file.name), file.get_attributes()});
+    if (has_children_directory()) entries.push_back({std::string(kChildrenName), kDirectoryAttributes});
     return entries;
   }
 
  private:
+  bool has_children_directory() const {
+    return process_.is_rank() && !process_.get_context().job->children.empty();
+  }
+
   SimulatedProcess process_;
   ProcessFile stack_file_{process_, kStackFile};
 };
@@ -131,14 +132,47 @@ class ProcessDirectory final : public Directory {
 // ownership.
 struct LocalJob : JobContext, std::enable_shared_from_this<LocalJob> {
   std::shared_ptr<const WorkloadTable> table_owner;
-  std::vector<ProcessDirectory> processes;
+  // Mutable, because a process reaches its job as const.
+  mutable std::vector<ProcessDirectory> processes;
+  mutable std::vector<ProcessDirectory> children;  // Those of each process in turn.
+
+  // Includes those that have exited.
+  std::span<ProcessDirectory> get_children(const SimulatedProcess& process) const {
+    if (!process.is_rank()) return {};
+    const size_t index = process.get_pid() - processes.front().get_process().get_pid();
+    return std::span(children).subspan(index * job->children.size(), job->children.size());
+  }
 };
 
+std::shared_ptr<const LocalJob> share_job(const SimulatedProcess& process) {
+  return static_cast<const LocalJob&>(process.get_context()).shared_from_this();
+}
+
+Status ProcessFile::append_child_files(std::vector<EntryPointer>& files, Blocking /*blocking*/) {
+  if (process_->has_exited()) return make_exited_error();
+  using Owner = std::pair<std::shared_ptr<const LocalJob>, std::vector<ProcessFile>>;
+  const auto owner = std::make_shared<Owner>(share_job(*process_), std::vector<ProcessFile>());
+  const std::span<ProcessDirectory> children = owner->first->get_children(*process_);
+  owner->second.reserve(children.size());
+  for (ProcessDirectory& child : children) {
+    if (!child.has_exited())
+      files.emplace_back(owner, &owner->second.emplace_back(child.get_process(), *definition_));
+  }
+  return {};
+}
+
 Result<EntryPointer> ProcessDirectory::find_child(std::string_view name, Blocking /*blocking*/) {
-  std::shared_ptr<const LocalJob> job =
-      static_cast<const LocalJob&>(process_.get_context()).shared_from_this();
+  std::shared_ptr<const LocalJob> job = share_job(process_);
   if (name == kStackFile.name) return EntryPointer(std::move(job), &stack_file_);
   if (name == kEvidenceName) return std::make_shared<EvidenceFile>(std::move(job), process_);
+  if (name == kChildrenName && has_children_directory()) {
+    std::vector<NamedEntry> children;
+    for (ProcessDirectory& child : job->get_children(process_)) {
+      if (!child.has_exited())
+        children.push_back({std::to_string(children.size()), EntryPointer(job, &child)});
+    }
+    return make_fixed_directory(std::move(children));
+  }
   const auto* definition = std::ranges::find(kFiles, name, &FileDefinition::name);
   if (definition == kFiles.end()) return make_not_found_error(name);
   const auto owner = std::make_shared<std::pair<decltype(job), ProcessFile>>(
@@ -146,16 +180,17 @@ Result<EntryPointer> ProcessDirectory::find_child(std::string_view name, Blockin
   return EntryPointer(owner, &owner->second);
 }
 
-// Names the live processes of one job by `get_number`: the rank or the PID.
+// Names the live ones of a job's `processes` by `get_number`: the rank or the PID.
 template <uint32_t (SimulatedProcess::*get_number)() const>
 class ProcessIndex : public Directory {
  public:
-  explicit ProcessIndex(std::shared_ptr<LocalJob> job) : job_(std::move(job)) {}
+  ProcessIndex(std::shared_ptr<LocalJob> job, std::span<ProcessDirectory> processes)
+      : job_(std::move(job)), processes_(processes) {}
 
   Result<EntryPointer> find_child(std::string_view name, Blocking /*blocking*/) override {
     const auto get_key = [](ProcessDirectory& directory) { return (directory.get_process().*get_number)(); };
     const std::optional<uint32_t> number = parse_numeric_name(name);
-    std::vector<ProcessDirectory>& processes = job_->processes;
+    const std::span<ProcessDirectory> processes = processes_;
     auto match = processes.begin() + next_index_.load(std::memory_order_relaxed);
     if (match == processes.end() || get_key(*match) != number)
       match = std::ranges::lower_bound(processes, number.value_or(0), {}, get_key);
@@ -168,8 +203,8 @@ class ProcessIndex : public Directory {
 
   Result<std::vector<DirectoryEntry>> list_children(Blocking /*blocking*/) override {
     std::vector<DirectoryEntry> entries;
-    entries.reserve(job_->processes.size());
-    for (ProcessDirectory& directory : job_->processes) {
+    entries.reserve(processes_.size());
+    for (ProcessDirectory& directory : processes_) {
       const SimulatedProcess& process = directory.get_process();
       if (!process.has_exited())
         entries.push_back({fmt::format_int((process.*get_number)()).str(), kDirectoryAttributes});
@@ -182,6 +217,7 @@ class ProcessIndex : public Directory {
 
  private:
   const std::shared_ptr<LocalJob> job_;
+  const std::span<ProcessDirectory> processes_;
   // A search hint, at most the process count: an expansion looks up the names in ascending order.
   std::atomic<ptrdiff_t> next_index_ = 0;
 };
@@ -192,7 +228,7 @@ class JobDirectory final : public ProcessIndex<&SimulatedProcess::get_rank> {
   Result<std::optional<JobRanks>> describe_job(Blocking /*blocking*/) override {
     return JobRanks{.size = get_job().job->rank_count,
                     .version = uint64_t{1} + get_job().exited_process_count,
-                    .name = std::string(get_job().job->name),
+                    .name = get_job().name,
                     .has_unique_ranks = true};
   }
 };
@@ -204,27 +240,39 @@ void map_pages(std::string_view stack) {
         *static_cast<const volatile char*>(stack.data()) + *static_cast<const volatile char*>(&stack.back());
 }
 
+using PidIndex = ProcessIndex<&SimulatedProcess::get_pid>;
+
+void create_processes(LocalJob& job, uint32_t& next_pid) {
+  std::vector<ProcessIdentity> identities;
+  for (const uint32_t rank : job.table->get_ranks(job)) identities.push_back({&job, rank, next_pid++});
+  // A ProcessDirectory is not movable, which only the range constructor accepts.
+  job.processes = std::vector<ProcessDirectory>(identities.begin(), identities.end());
+  identities.clear();
+  for (ProcessDirectory& directory : job.processes) {
+    const SimulatedProcess& process = directory.get_process();
+    map_pages(process.read_stack().view);
+    for (uint32_t index = 1; index <= job.job->children.size(); ++index)
+      identities.push_back({&job, process.get_rank(), next_pid++, &process, index});
+  }
+  job.children = std::vector<ProcessDirectory>(identities.begin(), identities.end());
+}
+
 class SimulatedProvider final : public ProcessProvider {
  public:
-  // A node without a rank of a job still has the job's directory, and so reports the job's size.
+  // A node of a job that has none of its ranks still has the job's directory, and so reports its size.
   SimulatedProvider(const std::shared_ptr<const WorkloadTable>& table, uint32_t node_index) {
     std::vector<NamedEntry> job_directories;
     std::vector<EntryPointer> pid_indexes;
     uint32_t next_pid = kFirstPid;
-    for (const JobRow& row : table->jobs) {
+    for (JobLocation& location : table->find_jobs(node_index)) {
       const auto job = jobs_.emplace_back(std::make_shared<LocalJob>());
+      static_cast<JobLocation&>(*job) = std::move(location);
       job->table = table.get();
-      job->job = &row;
-      job->node_index = node_index;
       job->table_owner = table;
-      std::vector<ProcessIdentity> identities;
-      for (const uint32_t rank : table->get_ranks(row, node_index))
-        identities.push_back({job.get(), rank, next_pid++});
-      // A ProcessDirectory is not movable, which only the range constructor accepts.
-      job->processes = std::vector<ProcessDirectory>(identities.begin(), identities.end());
-      for (ProcessDirectory& directory : job->processes) map_pages(directory.get_process().read_stack().view);
-      job_directories.push_back({row.name, std::make_shared<JobDirectory>(job)});
-      pid_indexes.push_back(std::make_shared<ProcessIndex<&SimulatedProcess::get_pid>>(job));
+      create_processes(*job, next_pid);
+      job_directories.push_back({job->name, std::make_shared<JobDirectory>(job, job->processes)});
+      pid_indexes.push_back(std::make_shared<PidIndex>(job, job->processes));
+      if (!job->children.empty()) pid_indexes.push_back(std::make_shared<PidIndex>(job, job->children));
     }
     root_ = make_fixed_directory({{"jobs", make_fixed_directory(std::move(job_directories))},
                                   {"proc", merge_trees(std::move(pid_indexes))}});

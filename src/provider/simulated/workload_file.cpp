@@ -3,104 +3,33 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <cmath>
-#include <nlohmann/json.hpp>
-#include <stdexcept>
+#include <map>
+#include <set>
 
 #include "base/common/file_descriptor.h"
-#include "base/sets/name_set.h"
 #include "provider/entry/basic_entries.h"
+#include "provider/simulated/json_value.h"
 #include "provider/simulated/process.h"
-#include "provider/simulated/workload_table.h"
 
 namespace tgfs {
 namespace {
 
-using Json = nlohmann::ordered_json;
+using workload_file::Json;
+using workload_file::SchemaError;
+using workload_file::Value;
 
 constexpr int64_t kMaxFileBytes = int64_t{1} << 30;
 constexpr int kMaxNestingDepth = 16;
 constexpr size_t kMaxJobCount = 1024;
+constexpr uint32_t kMaxCopyCount = 65'536;  // Of all jobs together.
+constexpr uint32_t kMaxThreadCount = 4096;  // Of a process.
+constexpr uint32_t kMaxChildCount = 256;
+constexpr uint32_t kMaxRepeatCount = 65'536;
+// What `repeat`, `list` and `endings` add to the table, and the columns of threads and children.
+constexpr uint64_t kMaxExpandedBytes = uint64_t{256} << 20;
 constexpr size_t kMaxFieldCount = 256;
 constexpr size_t kMaxOperationCount = 4096;
 constexpr int64_t kMaxDelayMs = int64_t{24} * 3600 * 1000;
-
-// Does not leave this file.
-struct SchemaError : std::runtime_error {
-  using std::runtime_error::runtime_error;
-};
-
-// Accepts `8.0` and `1e6`, as far as a double holds integers exactly.
-bool is_int64(const Json& json) {
-  if (json.is_number_float()) {
-    const auto value = json.get<double>();
-    return std::trunc(value) == value && std::abs(value) < 0x1p53;
-  }
-  return json.is_number_unsigned() ? json.get<uint64_t>() <= INT64_MAX : json.is_number_integer();
-}
-
-// A JSON value with its location in the document. An accessor throws SchemaError if the value does not fit.
-class Value {
- public:
-  Value(const Json& json, std::string location) : json_(&json), location_(std::move(location)) {}
-
-  const Json& get_json() const { return *json_; }
-  bool has_member(const std::string& key) const { return json_->contains(key); }
-
-  [[noreturn]] void throw_error(std::string_view message) const {
-    throw SchemaError(fmt::format("{}: {}", location_.empty() ? "workload" : location_, message));
-  }
-
-  void require_form(bool is_valid, std::string_view expected) const {
-    constexpr size_t kMaxExcerptLength = 60;
-    if (is_valid) return;
-    const std::string actual = json_->is_structured()
-                                   ? fmt::format("an {} of {} items", json_->type_name(), json_->size())
-                                   : json_->dump(-1, ' ', true).substr(0, kMaxExcerptLength);
-    throw_error(fmt::format("expected {}, got {}", expected, actual));
-  }
-
-  void require_object(std::initializer_list<std::string_view> known_keys) const {
-    require_form(json_->is_object(), "an object");
-    for (const auto& item : json_->items()) {
-      if (std::ranges::find(known_keys, item.key()) != known_keys.end()) continue;
-      throw_error(fmt::format("unknown key {:?}; the keys are {}", item.key(), fmt::join(known_keys, ", ")));
-    }
-  }
-
-  Value get_member(const std::string& key) const {
-    if (!has_member(key)) throw_error(fmt::format("missing key {:?}", key));
-    return {json_->at(key), location_.empty() ? key : fmt::format("{}.{}", location_, key)};
-  }
-
-  std::vector<Value> get_items() const {
-    require_form(json_->is_array(), "an array");
-    std::vector<Value> items;
-    for (const Json& item : *json_) items.emplace_back(item, fmt::format("{}[{}]", location_, items.size()));
-    return items;
-  }
-
-  int64_t get_integer(int64_t minimum = INT64_MIN, int64_t maximum = INT64_MAX) const {
-    require_form(is_int64(*json_) && json_->get<int64_t>() >= minimum && json_->get<int64_t>() <= maximum,
-                 fmt::format("an integer from {} to {}", minimum, maximum));
-    return json_->get<int64_t>();
-  }
-
-  const std::string& get_string() const {
-    require_form(json_->is_string(), "a string");
-    return json_->get_ref<const std::string&>();
-  }
-
-  RangeSet get_ranks() const {
-    Result<RangeSet> ranks = parse_range_list(get_string());
-    if (!ranks) throw_error(ranks.error().message);
-    return std::move(*ranks);
-  }
-
- private:
-  const Json* json_;
-  std::string location_;
-};
 
 evidence::Operation parse_operation(const Value& value, uint32_t rank_count) {
   using evidence::OperationKind;
@@ -132,13 +61,73 @@ evidence::Operation parse_operation(const Value& value, uint32_t rank_count) {
   return operation;
 }
 
-StackRule parse_stack(const Value& value, uint32_t rank_count) {
-  value.require_object({"ranks", "frames", "operations"});
-  StackRule stack{value.get_member("ranks").get_ranks(), ""};
-  for (const Value& frame : value.get_member("frames").get_items()) {
-    frame.require_form(frame.get_string().find('\n') == std::string::npos, "a frame without a newline");
-    stack.text.append(frame.get_string()).push_back('\n');
+// What the jobs of one file share.
+struct FileContext {
+  uint32_t node_count = 0;
+  uint32_t rack_size = 0;
+  std::map<std::string, std::string> frame_lists;
+  uint64_t expanded_byte_count = 0;
+
+  void add_expanded_bytes(const Value& value, uint64_t byte_count) {
+    if ((expanded_byte_count += byte_count) > kMaxExpandedBytes)
+      value.throw_error(fmt::format("the workload expands by more than {} bytes", kMaxExpandedBytes));
   }
+};
+
+// Returns the frames, each followed by a newline.
+std::string parse_frames(const Value& value, FileContext& file) {
+  std::string text;
+  for (const Value& item : value.get_items()) {
+    if (!item.get_json().is_object()) {
+      item.require_form(item.get_string().find('\n') == std::string::npos, "a frame without a newline");
+      text.append(item.get_string()).push_back('\n');
+      continue;
+    }
+    item.require_object({"list", "repeat"});
+    const Value name = item.get_member("list");
+    const auto list = file.frame_lists.find(name.get_string());
+    name.require_form(list != file.frame_lists.end(), "the name of an earlier member of frame_lists");
+    const uint32_t repeat_count = item.get_count("repeat", 1, 0, kMaxRepeatCount);
+    file.add_expanded_bytes(item, repeat_count * list->second.size());
+    for (uint32_t index = 0; index < repeat_count; ++index) text += list->second;
+  }
+  return text;
+}
+
+// Returns the ranks that the key `ranks` or `racks` of `item` selects.
+RangeSet parse_selection(const Value& item, const JobDescription& job, const FileContext& file) {
+  if (!item.has_member("racks")) return item.get_member("ranks").get_ranks();
+  if (item.has_member("ranks") || file.rack_size == 0 || job.copy_count != 0)
+    item.throw_error(R"("racks" needs "rack_size", and excludes "ranks" and "copies")");
+  const RangeSet racks = item.get_member("racks").get_indexes((file.node_count - 1) / file.rack_size + 1);
+  const auto node_count = static_cast<uint32_t>(job.nodes.size());
+  std::vector<uint32_t> ranks;
+  RangeSet selection;
+  uint32_t position = 0;
+  job.nodes.for_each([&](uint64_t node) {
+    ++position;
+    if (!racks.contains(node / file.rack_size)) return;
+    if (job.placement == Placement::kExplicit) {
+      selection |= job.ranks_by_node[position - 1];
+    } else {
+      std::ranges::copy(place_ranks(job.placement, job.rank_count, node_count, position - 1),
+                        std::back_inserter(ranks));
+    }
+  });
+  std::ranges::sort(ranks);
+  for (const uint32_t rank : ranks) selection.insert(rank);
+  return selection;
+}
+
+// Sets all fields but `ranks`.
+StackRule parse_stack(const Value& value, uint32_t rank_count, FileContext& file) {
+  StackRule stack{.text = parse_frames(value.get_member("frames"), file),
+                  .period_ms = value.get_count("period_ms", 0, 1, kMaxDelayMs)};
+  for (const Value& ending : value.get_optional_items("endings")) {
+    file.add_expanded_bytes(ending, stack.text.size());
+    stack.endings.push_back(parse_frames(ending, file));
+  }
+  if (stack.period_ms != 0 && stack.endings.empty()) value.throw_error(R"("period_ms" needs "endings")");
   if (!value.has_member("operations")) return stack;
   const Value operations = value.get_member("operations");
   operations.require_form(operations.get_json().size() <= kMaxOperationCount,
@@ -149,13 +138,72 @@ StackRule parse_stack(const Value& value, uint32_t rank_count) {
   return stack;
 }
 
-DelayRule parse_delay(const Value& value) {
-  value.require_object({"ranks", "delay_ms"});
-  return {value.get_member("ranks").get_ranks(),
+std::vector<StackRule> parse_stacks(const Value& value, const JobDescription& job, FileContext& file) {
+  std::vector<StackRule> stacks;
+  std::optional<size_t> default_index;
+  for (const Value& item : value.get_items()) {
+    item.require_object({"ranks", "racks", "frames", "endings", "period_ms", "operations"});
+    stacks.push_back(parse_stack(item, job.rank_count, file));
+    if (item.has_member("racks") || item.get_member("ranks").get_json() != "others") {
+      stacks.back().ranks = parse_selection(item, job, file);
+    } else if (std::exchange(default_index, stacks.size() - 1)) {
+      item.throw_error(R"(an earlier item also has the ranks "others")");
+    }
+  }
+  if (!default_index) return stacks;
+  RangeSet other_ranks = RangeSet::from_range(0, job.rank_count);
+  for (const StackRule& stack : stacks) other_ranks -= stack.ranks;
+  stacks[*default_index].ranks = std::move(other_ranks);
+  return stacks;
+}
+
+// An item of `threads` or `children` has `stacks`, or the keys of one stack for all ranks.
+std::vector<StackRule> parse_item_stacks(const Value& item, const JobDescription& job, FileContext& file) {
+  if (!item.has_member("stacks")) {
+    std::vector<StackRule> stacks{parse_stack(item, job.rank_count, file)};
+    stacks.front().ranks = RangeSet::from_range(0, job.rank_count);
+    return stacks;
+  }
+  if (item.has_member("frames") || item.has_member("endings") || item.has_member("period_ms"))
+    item.throw_error(R"("stacks" excludes "frames", "endings" and "period_ms")");
+  file.add_expanded_bytes(item, job.rank_count * sizeof(uint32_t));
+  return parse_stacks(item.get_member("stacks"), job, file);
+}
+
+// `process` is a job or an item of `children`.
+std::vector<ThreadRule> parse_threads(const Value& process, const JobDescription& job, FileContext& file) {
+  std::vector<ThreadRule> threads;
+  uint32_t thread_count = 1;
+  for (const Value& item : process.get_optional_items("threads")) {
+    item.require_object({"count", "stacks", "frames", "endings", "period_ms"});
+    threads.push_back({item.get_count("count", 1, 1, kMaxThreadCount), parse_item_stacks(item, job, file)});
+    if ((thread_count += threads.back().count) > kMaxThreadCount)
+      item.throw_error(
+          fmt::format("a process has at most {} threads, got {}", kMaxThreadCount, thread_count));
+  }
+  return threads;
+}
+
+std::vector<ChildRule> parse_children(const Value& value, const JobDescription& job, FileContext& file) {
+  std::vector<ChildRule> children;
+  uint32_t child_count = 0;
+  for (const Value& item : value.get_optional_items("children")) {
+    item.require_object({"count", "stacks", "frames", "endings", "period_ms", "threads"});
+    children.push_back({item.get_count("count", 1, 1, kMaxChildCount), parse_item_stacks(item, job, file),
+                        parse_threads(item, job, file)});
+    if ((child_count += children.back().count) > kMaxChildCount)
+      item.throw_error(fmt::format("a rank has at most {} children, got {}", kMaxChildCount, child_count));
+  }
+  return children;
+}
+
+DelayRule parse_delay(const Value& value, const JobDescription& job, const FileContext& file) {
+  value.require_object({"ranks", "racks", "delay_ms"});
+  return {parse_selection(value, job, file),
           static_cast<uint32_t>(value.get_member("delay_ms").get_integer(0, kMaxDelayMs))};
 }
 
-std::vector<FieldRule> parse_fields(const Value& value) {
+std::vector<FieldRule> parse_fields(const Value& value, const FileContext& file) {
   value.require_form(value.get_json().is_object() && value.get_json().size() <= kMaxFieldCount,
                      fmt::format("an object of at most {} fields", kMaxFieldCount));
   std::vector<FieldRule> fields;
@@ -167,6 +215,7 @@ std::vector<FieldRule> parse_fields(const Value& value) {
                                     name, fmt::join(kStatusFieldNames, ", ")));
     }
     const Value rule = value.get_member(name);
+    if (file.rack_size != 0 && name == kRackFieldName) rule.throw_error(R"("rack_size" defines this field)");
     rule.require_object({"base", "multiplier", "modulus"});
     fields.push_back({name, rule.get_member("base").get_integer(),
                       rule.get_member("multiplier").get_integer(),
@@ -175,7 +224,8 @@ std::vector<FieldRule> parse_fields(const Value& value) {
   return fields;
 }
 
-void parse_placement(const Value& value, uint32_t node_count, JobDescription& job) {
+void parse_placement(const Value& value, JobDescription& job) {
+  const uint64_t node_count = job.nodes.size();
   const Json& json = value.get_json();
   if (json == "block" || json == "cyclic") {
     job.placement = json == "block" ? Placement::kBlock : Placement::kCyclic;
@@ -188,42 +238,66 @@ void parse_placement(const Value& value, uint32_t node_count, JobDescription& jo
   for (const Value& ranks : value.get_items()) job.ranks_by_node.push_back(ranks.get_ranks());
 }
 
-JobDescription parse_job(const Value& value, uint32_t node_count) {
-  value.require_object({"name", "rank_count", "placement", "stacks", "fields", "delays"});
+JobDescription parse_job(const Value& value, FileContext& file) {
+  value.require_object({"name", "rank_count", "nodes", "copies", "placement", "stacks", "threads", "children",
+                        "fields", "delays"});
   JobDescription job;
   const Value name = value.get_member("name");
   job.name = name.get_string();
-  if (const Status status = check_entry_name(job.name); !status) name.throw_error(status.error().message);
   name.require_form(job.name.find('\n') == std::string::npos, "a name without a newline");
   job.rank_count = value.get_member("rank_count").get_integer(1, kMaxSimulatedRankCount);
-  parse_placement(value.get_member("placement"), node_count, job);
-  for (const Value& stack : value.get_member("stacks").get_items())
-    job.stacks.push_back(parse_stack(stack, job.rank_count));
-  if (value.has_member("fields")) job.fields = parse_fields(value.get_member("fields"));
-  if (value.has_member("delays")) {
-    for (const Value& delay : value.get_member("delays").get_items())
-      job.delays.push_back(parse_delay(delay));
-  }
+  job.nodes = value.has_member("nodes") ? value.get_member("nodes").get_indexes(file.node_count)
+                                        : RangeSet::from_range(0, file.node_count);
+  job.copy_count = value.get_count("copies", 0, 1, kMaxCopyCount);
+  name.require_form(job.copy_count == 0 || job.name.find(kCopyPlaceholder) != std::string::npos,
+                    "a name with {copy}, because the job has copies");
+  parse_placement(value.get_member("placement"), job);
+  job.stacks = parse_stacks(value.get_member("stacks"), job, file);
+  job.threads = parse_threads(value, job, file);
+  job.children = parse_children(value, job, file);
+  if (value.has_member("fields")) job.fields = parse_fields(value.get_member("fields"), file);
+  for (const Value& delay : value.get_optional_items("delays"))
+    job.delays.push_back(parse_delay(delay, job, file));
   return job;
 }
 
-std::vector<JobDescription> parse_jobs(const Value& value, uint32_t node_count) {
+// Adds the name of each copy of `job`, which `value` describes, to `names`.
+void add_job_names(const Value& value, const JobDescription& job, std::set<std::string>& names) {
+  for (uint32_t copy = 0; copy < std::max(job.copy_count, 1U); ++copy) {
+    const std::string name = format_job_name(job.name, job.copy_count, copy);
+    if (const Status status = check_entry_name(name); !status)
+      value.get_member("name").throw_error(status.error().message);
+    if (!names.insert(name).second) value.throw_error(fmt::format("an earlier job is also named {:?}", name));
+  }
+  if (names.size() > kMaxCopyCount)
+    value.throw_error(fmt::format("there are at most {} jobs with their copies", kMaxCopyCount));
+}
+
+Result<Workload> parse_jobs(const Value& root, uint32_t node_count) {
+  FileContext file{node_count, root.get_count("rack_size", 0, 1, kMaxSimulatedNodeCount)};
+  if (root.has_member("frame_lists")) {
+    const Value lists = root.get_member("frame_lists");
+    lists.require_form(lists.get_json().is_object(), "an object");
+    for (const auto& item : lists.get_json().items())
+      file.frame_lists.emplace(item.key(), parse_frames(lists.get_member(item.key()), file));
+  }
+  const Value value = root.get_member("jobs");
   value.require_form(value.get_json().size() <= kMaxJobCount, fmt::format("at most {} jobs", kMaxJobCount));
   std::vector<JobDescription> jobs;
-  uint64_t rank_count = 0;
+  std::set<std::string> names;
+  uint64_t process_count = 0;
   for (const Value& item : value.get_items()) {
-    JobDescription job = parse_job(item, node_count);
-    if (std::ranges::count(jobs, job.name, &JobDescription::name) > 0) {
-      item.throw_error(fmt::format("an earlier job is also named {:?}", job.name));
+    const JobDescription& job = jobs.emplace_back(parse_job(item, file));
+    add_job_names(item, job, names);
+    uint64_t processes_per_rank = 1;
+    for (const ChildRule& child : job.children) processes_per_rank += child.count;
+    process_count += processes_per_rank * job.rank_count * std::max(job.copy_count, 1U);
+    if (process_count > kMaxSimulatedRankCount) {
+      item.throw_error(fmt::format("all jobs together have at most {} ranks and children, got {}",
+                                   kMaxSimulatedRankCount, process_count));
     }
-    rank_count += job.rank_count;
-    if (rank_count > kMaxSimulatedRankCount) {
-      item.throw_error(
-          fmt::format("all jobs together have at most {} ranks, got {}", kMaxSimulatedRankCount, rank_count));
-    }
-    jobs.push_back(std::move(job));
   }
-  return jobs;
+  return build_workload(node_count, jobs, file.rack_size);
 }
 
 // The JSON library copies values recursively, so unbounded nesting would overflow the stack.
@@ -247,11 +321,9 @@ Result<Workload> parse_document(std::string_view json_text, bool has_table) try 
   check_nesting_depth(json_text);
   const Json json = Json::parse(json_text, nullptr, /*allow_exceptions=*/true, /*ignore_comments=*/true);
   const Value root(json, "");
-  root.require_object({"node_count", "initial_node_count", "jobs"});
+  root.require_object({"node_count", "initial_node_count", "rack_size", "frame_lists", "jobs"});
   const uint32_t node_count = root.get_member("node_count").get_integer(1, kMaxSimulatedNodeCount);
-  Result<Workload> workload =
-      has_table ? build_workload(node_count, parse_jobs(root.get_member("jobs"), node_count))
-                : Workload{node_count, node_count};
+  Result<Workload> workload = has_table ? parse_jobs(root, node_count) : Workload{node_count, node_count};
   if (workload && root.has_member("initial_node_count")) {
     workload->initial_node_count = root.get_member("initial_node_count").get_integer(0, node_count);
   }

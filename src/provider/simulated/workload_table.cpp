@@ -4,14 +4,14 @@
 #include <utility>
 
 #include "base/common/lines.h"
-#include "base/sets/abbreviation.h"
-#include "base/sets/name_set.h"
 #include "provider/entry/basic_entries.h"
 
 namespace tgfs {
 namespace {
 
 constexpr std::string_view kNodeNamePrefix = "sim";
+constexpr std::string_view kRankPlaceholder = "{rank}";
+constexpr std::string_view kNodePlaceholder = "{node}";
 
 // A frame's line number depends only on its function and its callee, as that of a call site does.
 std::string add_source_lines(std::string_view frames, std::string_view job_name) {
@@ -29,146 +29,21 @@ std::string add_source_lines(std::string_view frames, std::string_view job_name)
   return text;
 }
 
-// Formats `ranks` for an error message.
-std::string abbreviate_ranks(const RangeSet& ranks) {
-  return fmt::format("{} {}", ranks.size() == 1 ? "rank" : "ranks",
-                     abbreviate_counted_ranks(format_range_list(ranks), ranks.size()));
+// SplitMix64's finalizer of a sum of the state's fields.
+uint32_t choose_ending(const StackRow& row, const ThreadState& thread) {
+  if (row.ending_count == 1) return 0;
+  const uint64_t period_index = row.period_ms == 0 ? 0 : thread.time_ms / row.period_ms;
+  uint64_t value = (uint64_t{thread.rank} << 32) + (uint64_t{thread.process_index} << 16) +
+                   thread.thread_index + period_index * 0x9e3779b97f4a7c15;
+  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
+  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
+  return static_cast<uint32_t>((value ^ (value >> 31)) % row.ending_count);
 }
 
-// Checks that the ranks of the items of the list `key` are disjoint and below `rank_count`. Returns the ranks
-// that no item has.
-template <typename Item, typename Projection>
-Result<RangeSet> find_uncovered_ranks(std::string_view key, const std::vector<Item>& items,
-                                      Projection get_ranks, uint32_t rank_count) {
-  const RangeSet all_ranks = RangeSet::from_range(0, rank_count);
-  std::vector<uint8_t> counts(rank_count);
-  RangeSet repeated;
-  for (size_t index = 0; index < items.size(); ++index) {
-    const RangeSet& ranks = std::invoke(get_ranks, items[index]);
-    if (!all_ranks.includes(ranks)) {
-      return make_error(EINVAL, "{}[{}] has {}, but rank_count is {}", key, index,
-                        abbreviate_ranks(ranks - all_ranks), rank_count);
-    }
-    ranks.for_each([&](uint64_t rank) {
-      if (counts[rank]++ > 0) repeated.insert(rank);
-    });
-    if (!repeated.empty()) {
-      return make_error(EINVAL, "{}[{}] overlaps an earlier item in {}", key, index,
-                        abbreviate_ranks(repeated));
-    }
-  }
-  RangeSet uncovered;
-  for (uint32_t rank = 0; rank < rank_count; ++rank) {
-    if (counts[rank] == 0) uncovered.insert(rank);
-  }
-  return uncovered;
+std::string_view get_text(const WorkloadTable& table, StackForm form, TextRange range) {
+  const auto bytes = table.texts[static_cast<size_t>(form)].get_span(range.begin, range.begin + range.size);
+  return {bytes.data(), bytes.size()};
 }
-
-template <typename Item, typename Projection>
-Status check_partition(std::string_view key, const std::vector<Item>& items, Projection get_ranks,
-                       uint32_t rank_count) {
-  const Result<RangeSet> uncovered = find_uncovered_ranks(key, items, get_ranks, rank_count);
-  if (!uncovered) return forward_error(uncovered);
-  if (uncovered->empty()) return {};
-  return make_error(EINVAL, "{} has a gap: no item has {}", key, abbreviate_ranks(*uncovered));
-}
-
-Status check_field(const FieldRule& field, uint32_t rank_count) {
-  if (field.base <= INT64_MAX - (field.modulus - 1)) return {};
-  for (uint32_t rank = 0; rank < rank_count; ++rank) {
-    if (field.base > INT64_MAX - field.compute_remainder(rank)) {
-      return make_error(EINVAL, "fields.{} does not fit a signed 64-bit integer at rank {}", field.name,
-                        rank);
-    }
-  }
-  return {};
-}
-
-Status check_job(const JobDescription& job) {
-  Status status = check_partition("stacks", job.stacks, &StackRule::ranks, job.rank_count);
-  if (status && job.placement == Placement::kExplicit) {
-    status = check_partition("placement", job.ranks_by_node, std::identity(), job.rank_count);
-  }
-  for (const FieldRule& field : job.fields) {
-    if (status) status = check_field(field, job.rank_count);
-  }
-  if (!status || job.delays.empty()) return status;
-  return find_uncovered_ranks("delays", job.delays, &DelayRule::ranks, job.rank_count)
-      .map([](const RangeSet&) {});
-}
-
-class TableBuilder {
- public:
-  void add_job(const JobDescription& job) {
-    JobRow row{
-        .name = job.name, .rank_count = job.rank_count, .placement = job.placement, .fields = job.fields};
-    row.stack_column_offset = add_stacks(job);
-    if (!job.delays.empty()) row.delay_column_offset = add_delays(job);
-    if (job.placement == Placement::kExplicit) row.placement_column_offset = add_placement(job);
-    jobs_.push_back(std::move(row));
-  }
-
-  WorkloadTable build_table(uint32_t node_count) const {
-    return {node_count,
-            jobs_,
-            SharedArray<uint32_t>(columns_),
-            SharedArray<StackRow>(stacks_),
-            SharedArray<char>(text_),
-            SharedArray<char>(source_text_)};
-  }
-
- private:
-  // Each of these appends a column and returns its offset.
-  size_t add_column(size_t size) {
-    columns_.resize(columns_.size() + size);
-    return columns_.size() - size;
-  }
-
-  size_t add_stacks(const JobDescription& job) {
-    const size_t offset = add_column(job.rank_count);
-    for (const StackRule& stack : job.stacks) {
-      stack.ranks.for_each([&](uint64_t rank) { columns_[offset + rank] = stacks_.size(); });
-      const bool has_placeholder = stack.text.find(kRankPlaceholder) != std::string::npos;
-      const std::string source = has_placeholder ? "" : add_source_lines(stack.text, job.name);
-      stacks_.push_back({.text_begin = text_.size(),
-                         .text_end = text_.size() + stack.text.size(),
-                         .has_placeholder = has_placeholder,
-                         .source_size = static_cast<uint32_t>(source.size()),
-                         .source_begin = source_text_.size()});
-      source_text_ += source;
-      text_ += stack.text;
-      if (!stack.operations) continue;
-      evidence::Communication communication{
-          .library = "simulated", .world_size = job.rank_count, .operations = *stack.operations};
-      std::ranges::sort(communication.operations);
-      text_ += format_communication(communication);
-      stacks_.back().communication_size = text_.size() - stacks_.back().text_end;
-    }
-    return offset;
-  }
-
-  size_t add_delays(const JobDescription& job) {
-    const size_t offset = add_column(job.rank_count);
-    for (const DelayRule& delay : job.delays) {
-      delay.ranks.for_each([&](uint64_t rank) { columns_[offset + rank] = delay.delay_ms; });
-    }
-    return offset;
-  }
-
-  size_t add_placement(const JobDescription& job) {
-    const size_t offset = add_column(1);
-    for (const RangeSet& ranks : job.ranks_by_node) columns_.push_back(columns_.back() + ranks.size());
-    for (const RangeSet& ranks : job.ranks_by_node)
-      ranks.for_each([&](uint64_t rank) { columns_.push_back(rank); });
-    return offset;
-  }
-
-  std::vector<JobRow> jobs_;
-  std::vector<uint32_t> columns_;
-  std::vector<StackRow> stacks_;
-  std::string text_;
-  std::string source_text_;
-};
 
 }  // namespace
 
@@ -177,67 +52,87 @@ int64_t FieldRule::compute_remainder(uint32_t rank) const {
   return remainder < 0 ? remainder + modulus : remainder;
 }
 
-std::vector<uint32_t> WorkloadTable::get_ranks(const JobRow& job, uint32_t node_index) const {
-  if (job.placement == Placement::kExplicit) {
-    const size_t boundary_offset = job.placement_column_offset + node_index;
-    const size_t ranks_offset = job.placement_column_offset + node_count + 1;
-    const auto ranks = columns.get_span(ranks_offset + columns[boundary_offset],
-                                        ranks_offset + columns[boundary_offset + 1]);
-    return {ranks.begin(), ranks.end()};
-  }
-  const bool is_cyclic = job.placement == Placement::kCyclic;
-  const uint32_t block_size = (job.rank_count + node_count - 1) / node_count;
+std::string format_job_name(const std::string& name, uint32_t copy_count, uint32_t copy_index) {
+  return copy_count == 0 ? name : expand_placeholder(name, kCopyPlaceholder, std::to_string(copy_index));
+}
+
+std::vector<uint32_t> place_ranks(Placement placement, uint32_t rank_count, uint32_t node_count,
+                                  uint32_t position) {
+  const uint32_t block_size = (rank_count + node_count - 1) / node_count;
   std::vector<uint32_t> ranks;
   ranks.reserve(block_size);
   for (uint32_t index = 0; index < block_size; ++index) {
-    const uint32_t rank = is_cyclic ? index * node_count + node_index : node_index * block_size + index;
-    if (rank < job.rank_count) ranks.push_back(rank);
+    const uint32_t rank =
+        placement == Placement::kCyclic ? index * node_count + position : position * block_size + index;
+    if (rank < rank_count) ranks.push_back(rank);
   }
   return ranks;
+}
+
+bool has_placeholder(std::string_view frames) {
+  return frames.find(kRankPlaceholder) != std::string_view::npos ||
+         frames.find(kNodePlaceholder) != std::string_view::npos;
+}
+
+std::string format_stack(std::string_view frames, StackForm form, std::string_view job_name) {
+  if (form == StackForm::kPlain) return std::string(frames);
+  if (form == StackForm::kSource) return add_source_lines(frames, job_name);
+  if (form == StackForm::kSourceWithHeader)
+    return format_stack(add_source_lines(frames, job_name), StackForm::kWithHeader, job_name);
+  std::string text(kMainThreadHeader);
+  text.reserve(text.size() + frames.size() + frames.size() / 4);
+  while (!frames.empty()) text.append("  ").append(take_line(frames)).push_back('\n');
+  return text;
+}
+
+// Each copy has the nodes of the previous one, shifted by their extent.
+std::vector<JobLocation> WorkloadTable::find_jobs(uint32_t node_index) const {
+  std::vector<JobLocation> locations;
+  for (const JobRow& job : jobs) {
+    const uint64_t stride = job.nodes.get_ranges().back().end - job.nodes.front();
+    for (uint32_t copy = 0; copy < std::max(job.copy_count, 1U); ++copy) {
+      const uint64_t node = (node_index + node_count - copy * stride % node_count) % node_count;
+      if (!job.nodes.contains(node)) continue;
+      locations.push_back({&job, format_job_name(job.name, job.copy_count, copy), node_index,
+                           static_cast<uint32_t>((job.nodes & RangeSet::from_range(0, node)).size())});
+    }
+  }
+  return locations;
+}
+
+std::vector<uint32_t> WorkloadTable::get_ranks(const JobLocation& location) const {
+  const JobRow& job = *location.job;
+  const auto job_node_count = static_cast<uint32_t>(job.nodes.size());
+  if (job.placement != Placement::kExplicit)
+    return place_ranks(job.placement, job.rank_count, job_node_count, location.position);
+  const size_t boundary_offset = job.placement_column_offset + location.position;
+  const size_t ranks_offset = job.placement_column_offset + job_node_count + 1;
+  const auto ranks =
+      columns.get_span(ranks_offset + columns[boundary_offset], ranks_offset + columns[boundary_offset + 1]);
+  return {ranks.begin(), ranks.end()};
 }
 
 uint32_t WorkloadTable::get_delay_ms(const JobRow& job, uint32_t rank) const {
   return job.delay_column_offset ? columns[*job.delay_column_offset + rank] : 0;
 }
 
-Bytes WorkloadTable::get_stack(const JobRow& job, uint32_t rank) const {
-  const StackRow& stack = stacks[columns[job.stack_column_offset + rank]];
-  const std::span<const char> bytes = text.get_span(stack.text_begin, stack.text_end);
-  const std::string_view frames(bytes.data(), bytes.size());
-  if (!stack.has_placeholder) return {frames, nullptr};
-  return make_bytes(expand_placeholder(frames, kRankPlaceholder, std::to_string(rank)));
+Bytes WorkloadTable::get_stack(const StackRow& row, StackForm form, const JobLocation& location,
+                               const ThreadState& thread) const {
+  const StackRow& stack = (&row)[choose_ending(row, thread)];
+  const TextRange range = stack.texts[static_cast<size_t>(form)];
+  if (!stack.has_placeholder && (range.size != 0 || form == StackForm::kPlain))
+    return {get_text(*this, form, range), nullptr};
+  const std::string frames =
+      expand_placeholder(expand_placeholder(get_text(*this, StackForm::kPlain, stack.texts.front()),
+                                            kRankPlaceholder, std::to_string(thread.rank)),
+                         kNodePlaceholder, get_simulated_node_name(location.node_index));
+  return make_bytes(format_stack(frames, form, location.job->name));
 }
 
-Bytes WorkloadTable::get_stack_source(const JobRow& job, uint32_t rank) const {
-  const StackRow& stack = stacks[columns[job.stack_column_offset + rank]];
-  if (stack.has_placeholder) return make_bytes(add_source_lines(get_stack(job, rank).view, job.name));
-  const std::span<const char> bytes =
-      source_text.get_span(stack.source_begin, stack.source_begin + stack.source_size);
-  return {{bytes.data(), bytes.size()}, nullptr};
-}
-
-Bytes WorkloadTable::get_communication(const JobRow& job, uint32_t rank) const {
-  const StackRow& stack = stacks[columns[job.stack_column_offset + rank]];
-  if (stack.communication_size == 0)
-    return make_bytes(
-        evidence::format_communication({.unknown_reason = "the workload has no operations for this stack"}));
-  const std::span<const char> bytes =
-      text.get_span(stack.text_end, stack.text_end + stack.communication_size);
-  return {{bytes.data(), bytes.size()}, nullptr};
-}
-
-Result<Workload> build_workload(uint32_t node_count, std::span<const JobDescription> jobs) {
-  TableBuilder builder;
-  uint32_t rank_count = 0;
-  for (const JobDescription& job : jobs) {
-    if (const Status status = check_job(job); !status) {
-      return make_error(EINVAL, "job {:?}: {}", job.name, status.error().message);
-    }
-    builder.add_job(job);
-    rank_count += job.rank_count;
-  }
-  return Workload{node_count, node_count, rank_count,
-                  std::make_shared<const WorkloadTable>(builder.build_table(node_count))};
+Bytes WorkloadTable::get_communication(const StackRow& row) const {
+  if (row.communication.size != 0) return {get_text(*this, StackForm::kPlain, row.communication), nullptr};
+  return make_bytes(
+      evidence::format_communication({.unknown_reason = "the workload has no operations for this stack"}));
 }
 
 std::string get_simulated_node_name(uint32_t node_index) {

@@ -1,96 +1,102 @@
-// The read-only form of a workload, and its construction from descriptions of jobs.
+// The read-only form of a workload.
 #pragma once
 
-#include <span>
-#include <string>
-#include <vector>
+#include <array>
 
-#include "base/evidence/communication.h"
-#include "base/sets/range_set.h"
+#include "provider/simulated/job_description.h"
 #include "provider/simulated/shared_array.h"
-#include "provider/simulated/workload.h"
 
 namespace tgfs {
 
-inline constexpr std::string_view kRankPlaceholder = "{rank}";
-
-enum class Placement : uint8_t { kBlock, kCyclic, kExplicit };
-
-struct FieldRule {
-  std::string name;
-  int64_t base = 0;
-  int64_t multiplier = 0;
-  int64_t modulus = 1;  // Positive.
-
-  // Returns `(rank * multiplier) % modulus`, which is never negative.
-  int64_t compute_remainder(uint32_t rank) const;
+// The threads of one ThreadRule, or a main thread.
+struct ThreadRow {
+  uint32_t count = 1;
+  uint32_t first_stack = 0;  // An index into WorkloadTable::stacks.
+  // For each rank, another such index, which replaces `first_stack`.
+  std::optional<size_t> stack_column_offset;
 };
 
-struct StackRule {
-  RangeSet ranks;
-  std::string text;  // The frames, each followed by a newline.
-  std::optional<std::vector<evidence::Operation>> operations;
-};
-
-inline evidence::Communicator make_world_communicator(uint32_t rank_count) {
-  return {"world", rank_count, rank_count == 1 ? "0" : fmt::format("0-{}", rank_count - 1)};
-}
-
-struct DelayRule {
-  RangeSet ranks;
-  uint32_t delay_ms = 0;
-};
-
-struct JobDescription {
-  std::string name;
-  uint32_t rank_count = 0;
-  Placement placement = Placement::kBlock;
-  std::vector<RangeSet> ranks_by_node;  // For Placement::kExplicit.
-  std::vector<StackRule> stacks;
-  std::vector<FieldRule> fields;
-  std::vector<DelayRule> delays;
-};
+// The main thread comes first.
+using ProcessRow = std::vector<ThreadRow>;
 
 // The offsets are indexes into WorkloadTable::columns.
 struct JobRow {
   std::string name;
   uint32_t rank_count = 0;
+  RangeSet nodes;
+  uint32_t copy_count = 0;
   Placement placement = Placement::kBlock;
-  size_t stack_column_offset = 0;             // For each rank, an index into WorkloadTable::stacks.
+  ProcessRow threads;
+  std::vector<ProcessRow> children;           // One for each child of a rank.
   std::optional<size_t> delay_column_offset;  // For each rank, its delay in milliseconds.
-  size_t placement_column_offset = 0;         // For kExplicit: node_count + 1 boundaries, then the ranks.
+  size_t placement_column_offset =
+      0;  // For kExplicit: a boundary for each node and one more, then the ranks.
   std::vector<FieldRule> fields;
 };
 
+// A text of a stack. In the forms with a header, the frames follow kMainThreadHeader and are indented.
+enum class StackForm : uint8_t { kPlain, kSource, kWithHeader, kSourceWithHeader };
+inline constexpr size_t kStackFormCount = 4;
+inline constexpr std::string_view kMainThreadHeader = "thread 0\n";
+
+struct TextRange {
+  uint64_t begin = 0;
+  uint32_t size = 0;
+};
+
+// A StackRule has one row for each of its endings.
 struct StackRow {
-  size_t text_begin = 0;
-  size_t text_end = 0;
+  // A form that is not stored has the size 0, and is derived from kPlain at each read.
+  std::array<TextRange, kStackFormCount> texts;
+  TextRange communication;  // Empty if the workload has none.
+  uint32_t ending_count = 1;
+  uint32_t period_ms = 0;
   bool has_placeholder = false;
-  uint32_t communication_size = 0;  // That text follows the stack's. 0 if the workload has none.
-  uint32_t source_size = 0;         // Of the stack with source lines. 0 with a placeholder.
-  size_t source_begin = 0;
+};
+
+// One of a job's copies on one node.
+struct JobLocation {
+  const JobRow* job = nullptr;
+  std::string name;
+  uint32_t node_index = 0;
+  uint32_t position = 0;  // Of the node, among those of the copy.
+};
+
+// What decides the stack of one thread.
+struct ThreadState {
+  uint32_t rank = 0;           // After `k` steps, the process's rank plus `k`.
+  uint32_t process_index = 0;  // 0 for the rank, and from 1 for its children.
+  uint32_t thread_index = 0;
+  uint64_t time_ms = 0;
 };
 
 struct WorkloadTable {
   uint32_t node_count = 0;
+  uint32_t rack_size = 0;  // 0 without racks.
   std::vector<JobRow> jobs;
   SharedArray<uint32_t> columns;
   SharedArray<StackRow> stacks;
-  SharedArray<char> text;
-  SharedArray<char> source_text;  // Apart from `text`, so that a read of `stack` touches adjacent pages.
+  // By form, so that a read of one file touches adjacent pages. That of kPlain also has `communication`.
+  std::vector<SharedArray<char>> texts;
 
-  // Returns the ranks of `job` on one node, in ascending order.
-  std::vector<uint32_t> get_ranks(const JobRow& job, uint32_t node_index) const;
+  std::vector<JobLocation> find_jobs(uint32_t node_index) const;
+  // Returns the ranks at `location`, in ascending order.
+  std::vector<uint32_t> get_ranks(const JobLocation& location) const;
   uint32_t get_delay_ms(const JobRow& job, uint32_t rank) const;
-  // Returns the initial stack of `rank`: a view into this table, unless it has a placeholder.
-  Bytes get_stack(const JobRow& job, uint32_t rank) const;
-  Bytes get_stack_source(const JobRow& job, uint32_t rank) const;
-  // Returns the content of `communication` that belongs to that stack.
-  Bytes get_communication(const JobRow& job, uint32_t rank) const;
+
+  // Returns the row of the first ending.
+  const StackRow& get_stack_row(const ThreadRow& threads, uint32_t rank) const {
+    return stacks[threads.stack_column_offset ? columns[*threads.stack_column_offset + rank]
+                                              : threads.first_stack];
+  }
+  // `row` is from get_stack_row. Returns a view into this table if that stores the text.
+  Bytes get_stack(const StackRow& row, StackForm form, const JobLocation& location,
+                  const ThreadState& thread) const;
+  Bytes get_communication(const StackRow& row) const;
 };
 
-// Checks that stacks and placements partition the ranks and that fields fit. The counts are within the
-// limits.
-Result<Workload> build_workload(uint32_t node_count, std::span<const JobDescription> jobs);
+// Converts the frames of kPlain to `form`.
+std::string format_stack(std::string_view frames, StackForm form, std::string_view job_name);
+bool has_placeholder(std::string_view frames);
 
 }  // namespace tgfs
