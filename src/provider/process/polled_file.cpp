@@ -9,7 +9,7 @@ namespace tgfs::process {
 namespace {
 
 // Each holds a page of kernel memory.
-constexpr int64_t kMaxKeptFileCount = 1024;
+constexpr int64_t kMaxKeptFileCount = 4096;
 
 std::atomic<int64_t> kept_file_count = 0;
 
@@ -43,8 +43,11 @@ FileDescriptor PolledFile::take_file() {
   return file;
 }
 
-void PolledFile::keep_file(FileDescriptor file) {
-  const bool is_within_limit = ++kept_file_count <= std::min(kMaxKeptFileCount, sysconf(_SC_OPEN_MAX) / 4);
+void PolledFile::keep_file(FileDescriptor file, bool is_new) {
+  // Getting the limit is a system call.
+  const bool is_within_limit =
+      ++kept_file_count <=
+      (is_new ? std::min(kMaxKeptFileCount, sysconf(_SC_OPEN_MAX) / 4) : kMaxKeptFileCount);
   if (int previous = -1; is_within_limit && descriptor_.compare_exchange_strong(previous, file.get())) {
     file.release();
   } else {
@@ -57,11 +60,13 @@ ssize_t PolledFile::read_prefix(const char* path, int directory_descriptor, std:
   thread_local int descriptor = -1;
   if (descriptor >= 0) close(std::exchange(descriptor, -1));
   descriptor = take_file().release();
-  if (descriptor < 0) descriptor = openat(directory_descriptor, path, O_RDONLY | O_CLOEXEC);
+  const bool is_new = descriptor < 0;
+  if (is_new) descriptor = openat(directory_descriptor, path, O_RDONLY | O_CLOEXEC);
   if (descriptor < 0) return -1;
   const ssize_t size = pread(descriptor, buffer.data(), buffer.size(), 0);
   FileDescriptor file(std::exchange(descriptor, -1));
-  if (size >= 0 && static_cast<size_t>(size) < buffer.size() && is_registered_) keep_file(std::move(file));
+  if (size >= 0 && static_cast<size_t>(size) < buffer.size() && is_registered_)
+    keep_file(std::move(file), is_new);
   return size;
 }
 

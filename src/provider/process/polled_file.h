@@ -26,7 +26,7 @@ class PolledFile {
   static void close_all_files();
 
  private:
-  void keep_file(FileDescriptor file);
+  void keep_file(FileDescriptor file, bool is_new);
   FileDescriptor take_file();
 
   std::atomic<bool> is_registered_ = false;  // For close_all_files.

@@ -132,11 +132,14 @@ Result<std::string> Process::read_thread_file(pid_t thread_id, std::string_view 
   return read_file(fmt::format("task/{}/{}", thread_id, name));
 }
 
-Result<std::string> Process::read_thread_file(pid_t thread_id, ThreadFile file) const {
+Result<std::string> Process::read_thread_file(pid_t thread_id, ThreadFile file,
+                                              PolledFile* polled_file) const {
   const auto index = static_cast<size_t>(file);
-  if (thread_id != pid_) return read_thread_file(thread_id, kThreadFileNames[index]);
-  return main_thread_files_[index]
-      .read_content(format_short_path("task/{}/{}", pid_, kThreadFileNames[index]).data(), directory_.get())
+  if (thread_id == pid_) polled_file = &main_thread_files_[index];
+  if (polled_file == nullptr) return read_thread_file(thread_id, kThreadFileNames[index]);
+  return polled_file
+      ->read_content(format_short_path("task/{}/{}", thread_id, kThreadFileNames[index]).data(),
+                     directory_.get())
       .map_error(translate_error);
 }
 

@@ -44,8 +44,9 @@ class Process : public std::enable_shared_from_this<Process> {
   Result<FileDescriptor> open_file(const std::string& name) const;
   Result<std::string> read_file(const std::string& name) const;
   Result<std::string> read_thread_file(pid_t thread_id, std::string_view name) const;
-  // Keeps the files of the main thread open.
-  Result<std::string> read_thread_file(pid_t thread_id, ThreadFile file) const;
+  // Keeps the files of the main thread open, and that of another thread in `polled_file` unless it is null.
+  Result<std::string> read_thread_file(pid_t thread_id, ThreadFile file,
+                                       PolledFile* polled_file = nullptr) const;
   // The same for as much as fits in `buffer`, without a mutex or an allocation. Empty after an error.
   std::string_view read_thread_file(pid_t thread_id, ThreadFile file, std::span<char> buffer) const;
   // Returns the target of the symbolic link `name`, or an empty string.

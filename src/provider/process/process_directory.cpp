@@ -177,7 +177,8 @@ class ProcessFile : public ProcessEntry {
       case Content::kProgress:
         return state_->progress.read_progress(process, state_->get_evidence_sources(), range, queries);
       case Content::kRegisters:
-        return read_registers(*state_->modules.get_target(process), queries.get_times().deadline)
+        return read_registers(*state_->modules.get_target(process), process.get_pid(),
+                              queries.get_times().deadline)
             .map(select_text);
       case Content::kStacks:
         return read_stacks(make_stack_read(range), Blocking::kAllowed, queries);

@@ -1,7 +1,7 @@
 #include "provider/process/capture/stack_read.h"
 
 #include "provider/process/capture/python_capture.h"
-#include "provider/process/capture/stack_set.h"
+#include "provider/process/capture/sleeping_threads.h"
 #include "provider/symbols/queried_rules.h"
 
 namespace tgfs::process {
@@ -12,18 +12,13 @@ using StackSetPointer = std::shared_ptr<const StackSet>;
 constexpr Duration kFirstReadTime = std::chrono::milliseconds(1);
 constexpr Duration kMinReadTimeGrowth = std::chrono::microseconds(20);
 
-// Returns the main thread's present counters, and its stack if it has not run since that was captured.
-SleepingStack find_sleeping_stack(const StackRead& read) {
-  CaptureTarget& target = *read.target;
-  if (read.selection != ThreadSelection::kMain || target.was_main_thread_running) return {};
-  const SchedulerCounters counters = read_scheduler_counters(*target.process, target.process->get_pid());
-  const std::lock_guard lock(target.mutex);
-  const SleepingStack& previous = target.sleeping_stacks[static_cast<size_t>(read.view)];
-  return previous.counters == counters ? previous : SleepingStack{counters};
-}
-
-StackSetPointer get_cached_stacks(const SleepingStack& stack) {
-  return stack.cache ? stack.cache->get_stacks() : nullptr;
+// Returns null unless the read is of one thread, which has not run since its last capture.
+StackSetPointer find_sleeping_stack(const StackRead& read) {
+  if (read.selection != ThreadSelection::kMain) return nullptr;
+  const auto stacks = std::make_shared<StackSet>();
+  const auto threads = select_threads(*read.target, read.selection, read.thread_id);
+  return SleepingThreads(*read.target, read.view).add_cached_stacks(*threads, *stacks).empty() ? stacks
+                                                                                               : nullptr;
 }
 
 // `missing_rules` lacked call frame information during the capture.
@@ -35,6 +30,8 @@ Result<Bytes> format_stacks(const StackRead& read, const StackSetPointer& stacks
         .format_text(request.style, request.selection == ThreadSelection::kAll, has_function_ids, context)
         .map([&](Bytes&& text) { return select_range(std::move(text), request.range); });
   };
+  if (const Status status = read.check_thread ? read.check_thread() : Status(); !status)
+    return forward_error(status);
   Result<Bytes> content = format_range(read, *stacks, queries);
   if (!queries.has_missing_answers()) return content;
   queries.set_continuation([=, missing_rules = std::move(missing_rules)](QueryContext& later_queries,
@@ -51,9 +48,12 @@ Result<Bytes> format_stacks(const StackRead& read, const StackSetPointer& stacks
 
 StepTask<Result<Bytes>> capture_stacks(StackRead read, QueryContext& queries, bool defers_release) {
   CaptureTarget& target = *read.target;
-  SleepingStack sleeping_stack = find_sleeping_stack(read);
-  if (const StackSetPointer cached = get_cached_stacks(sleeping_stack))
-    co_return format_stacks(read, cached, {}, queries);
+  const auto selected_threads = select_threads(target, read.selection, read.thread_id);
+  if (!selected_threads) co_return forward_error(selected_threads);
+  const auto stacks = std::make_shared<StackSet>();
+  SleepingThreads sleeping_threads(target, read.view);
+  std::vector<IndexedThread> threads = sleeping_threads.add_cached_stacks(*selected_threads, *stacks);
+  if (threads.empty() && !stacks->empty()) co_return format_stacks(read, stacks, {}, queries);
   auto address_space = open_address_space(*target.process, *read.modules);
   if (!address_space) co_return forward_error(address_space);
   symbols::QueriedRules rules(queries);
@@ -65,36 +65,31 @@ StepTask<Result<Bytes>> capture_stacks(StackRead read, QueryContext& queries, bo
   SnapshotHook hook;
   if (read.view == InterpreterView::kPythonFrames && python.emplace(*address_space).get_installation())
     hook = record_frames;
-  const auto stacks = std::make_shared<StackSet>();
   const auto add_thread = [&](CapturedThread& thread) -> Result<bool> {
     // An interpreter that is on a stack but not in the layout makes the unwinder replace the layout.
     const bool is_new_interpreter = python && python->discover_installation();
     if (is_new_interpreter) hook = record_frames;
     if (is_new_interpreter || (python && !python->accept_thread(thread))) return false;
-    if (thread.index == 0) target.was_main_thread_running = !thread.snapshot.blocked_context;
-    if (!thread.snapshot.blocked_context || !thread.stack.is_complete ||
-        (python && python->is_inconsistent(thread)))
-      sleeping_stack = {};
+    const bool is_final = !(python && python->is_inconsistent(thread));
     if (python) {
       python->insert_frames(thread);
       python->erase_frames(thread.snapshot.thread_id);
     }
-    return stacks->add_stack(thread.index, std::move(thread.stack)).map([] { return true; });
+    return sleeping_threads.add_captured_stack(thread, is_final, *stacks).map([] { return true; });
   };
   const CaptureOptions options{.defers_release = defers_release, .deadline = queries.get_times().deadline};
-  auto task = visit_threads(*address_space, read.selection, hook, options, std::ref(add_thread));
+  auto task = visit_threads(*address_space, std::move(threads), hook, options, std::ref(add_thread));
   while (const NextStep time = task.advance()) co_yield *time;
-  if (const Status status = task.take_result(); !status) co_return forward_error(status);
+  // All threads without a cached stack may have exited.
+  if (const Status status = task.take_result(); !status && (status.error().code != ESRCH || stacks->empty() ||
+                                                            address_space->get_memory().is_released()))
+    co_return forward_error(status);
   const bool has_all_code = address_space->get_code_memory().get_failed_read_count() == 0;
   if (!has_all_code && address_space->get_memory().has_timed_out())
     queries.add_failure(
         {ETIMEDOUT, "a page of code has not arrived from its file system, so frames may be missing"});
   // Otherwise a later read could unwind the stack better.
-  if (sleeping_stack.counters.run_count != 0 && stacks->is_small() && queries.is_decided() && has_all_code) {
-    sleeping_stack.cache = std::make_shared<CachedStackSet>(stacks);
-    const std::lock_guard lock(target.mutex);
-    std::swap(target.sleeping_stacks[static_cast<size_t>(read.view)], sleeping_stack);
-  }
+  if (queries.is_decided() && has_all_code) sleeping_threads.store_stacks();
   co_return format_stacks(read, stacks, rules.take_missing_addresses(), queries);
 }
 
@@ -107,11 +102,11 @@ Result<Bytes> read_stacks(const StackRead& read, Blocking blocking, QueryContext
       return capture_stacks(read, queries, /*defers_release=*/false).take_result();
     });
   }
-  if (const StackSetPointer stacks = get_cached_stacks(find_sleeping_stack(read)))
+  if (const StackSetPointer stacks = find_sleeping_stack(read))
     return format_stacks(read, stacks, {}, queries);
   std::atomic<Duration>& read_time = target.read_times[static_cast<size_t>(read.selection)];
   if (read_time.load() == Duration()) read_time = kFirstReadTime;
-  const auto record = target.get_thread_record(target.process->get_pid());
+  const auto record = target.get_thread_record(read.thread_id.value_or(target.process->get_pid()));
   const StepHints hints{read_time, record->sampled_cpu, record->timer.is_refused()};
   auto run_step =
       [read, hints, &read_time, total_time = Duration(),

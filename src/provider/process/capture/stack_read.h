@@ -16,10 +16,13 @@ struct StackRead : StackFormat {
   std::shared_ptr<CaptureTarget> target;
   std::shared_ptr<ModuleCache> modules;
   ByteRange range;
+  std::optional<pid_t> thread_id;        // Replaces the main thread of ThreadSelection::kMain.
+  std::function<Status()> check_thread;  // Optional. Follows each capture, and can reject it. Does not block.
 };
 
-// Without blocking, offers steps and returns EWOULDBLOCK unless the main thread has slept since its last
-// capture. The continuation only names the captured frames, unless call frame information has arrived.
+// Without blocking, offers steps and returns EWOULDBLOCK unless the read is of one thread that has slept
+// since its last capture. The continuation only names the captured frames, unless call frame information has
+// arrived.
 Result<Bytes> read_stacks(const StackRead& read, Blocking blocking, QueryContext& queries);
 
 // Does the part of a first read that needs neither a stop nor the session. May block.

@@ -11,8 +11,9 @@ std::shared_ptr<ThreadRecord> CaptureTarget::get_thread_record(pid_t thread_id) 
 
 Result<std::vector<pid_t>> CaptureTarget::list_threads() {
   return process->list_threads().map([this](const std::vector<pid_t>& thread_ids) {
+    decltype(threads) records;  // Destroys those of exited threads without the lock.
     const std::lock_guard lock(mutex);
-    auto records = std::exchange(threads, {});
+    records.swap(threads);
     for (const pid_t thread_id : thread_ids) threads.insert(records.extract(thread_id));
     return thread_ids;
   });

@@ -13,10 +13,20 @@
 
 namespace tgfs::process {
 
-class CachedStackSet;
+class CachedStack;
+
+// Which frames show a Python program.
+enum class InterpreterView : uint8_t { kPythonFrames, kNativeFrames };
+
+// The stack of a thread that was asleep.
+struct SleepingStack {
+  SchedulerCounters counters;  // From before the capture.
+  std::shared_ptr<CachedStack> cache;
+};
 
 struct ThreadRecord {
   // Hints from the last capture. A wrong one costs only time.
+  std::atomic<bool> was_running = false;
   std::atomic<bool> was_sampled = false;
   std::atomic<int> sampled_cpu = -1;
   std::atomic<uint64_t> stack_end = 0;           // Of the bytes that unwinding has read.
@@ -26,6 +36,7 @@ struct ThreadRecord {
   // woken thread runs, so SigBlk would offer a signal that the next call accepts.
   std::atomic<bool> uses_signal_wait = false;
   TimerSlot timer;
+  PolledFile counters_file;  // Of read_scheduler_counters.
   // Of `may_interrupt`: the last count of sleeps, and the CPU time when it was first seen.
   std::atomic<uint64_t> sleep_count = UINT64_MAX;
   std::atomic<Duration> awake_cpu_time;
@@ -34,17 +45,9 @@ struct ThreadRecord {
   std::atomic<uint64_t> ever_blocked_signals = 0;
   std::atomic<uint64_t> mask_observation_count = 0;
 
-  std::mutex mutex;                  // Guards `python_ranges`.
-  std::vector<Range> python_ranges;  // Those that held its Python frames in the last snapshot.
-};
-
-// Which frames show a Python program.
-enum class InterpreterView : uint8_t { kPythonFrames, kNativeFrames };
-
-// The stack of a main thread that was asleep.
-struct SleepingStack {
-  SchedulerCounters counters;  // From before the capture.
-  std::shared_ptr<CachedStackSet> cache;
+  std::mutex mutex;                              // Guards the members below.
+  std::vector<Range> python_ranges;              // Those that held its Python frames in the last snapshot.
+  std::array<SleepingStack, 2> sleeping_stacks;  // By InterpreterView.
 };
 
 struct CaptureTarget {
@@ -55,13 +58,11 @@ struct CaptureTarget {
   Result<std::vector<pid_t>> list_threads();
 
   const ProcessPointer process;
-  std::atomic<bool> was_main_thread_running = false;
   std::array<std::atomic<Duration>, 2> read_times{};  // Of a read's steps, by ThreadSelection. 0 if unknown.
 
   std::mutex mutex;  // Guards the members below. Never held during a call that can block.
   std::shared_ptr<CodeLayout> layout;
   std::map<pid_t, std::shared_ptr<ThreadRecord>> threads;
-  std::array<SleepingStack, 2> sleeping_stacks;  // By InterpreterView.
 };
 
 // Thread-safe.

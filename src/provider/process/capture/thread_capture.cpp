@@ -103,25 +103,32 @@ StepTask<Status> capture_thread(AddressSpace& address_space, size_t index, Snaps
 
 }  // namespace
 
-StepTask<Status> visit_threads(AddressSpace& address_space, ThreadSelection selection,
+Result<std::vector<IndexedThread>> select_threads(CaptureTarget& target, ThreadSelection selection,
+                                                  std::optional<pid_t> thread_id) {
+  if (selection == ThreadSelection::kMain || thread_id)
+    return std::vector<IndexedThread>{{0, thread_id.value_or(target.process->get_pid())}};
+  return target.list_threads().map([](const std::vector<pid_t>& thread_ids) {
+    std::vector<IndexedThread> threads;
+    for (const pid_t id : thread_ids) threads.push_back({threads.size(), id});
+    return threads;
+  });
+}
+
+StepTask<Status> visit_threads(AddressSpace& address_space, std::vector<IndexedThread> threads,
                                const SnapshotHook& hook, CaptureOptions options, ThreadVisitor visit) {
   CaptureTarget& target = address_space.get_target();
-  const auto thread_ids = selection == ThreadSelection::kAll && !options.thread_id
-                              ? target.list_threads()
-                              : std::vector(1, options.thread_id.value_or(target.process->get_pid()));
-  if (!thread_ids) co_return forward_error(thread_ids);
   size_t visited_count = 0;
   const auto visit_thread = [&](size_t index) -> StepTask<Status> {
     StackCopy copy(address_space.get_memory());
-    SnapshotTaker taker(target, (*thread_ids)[index], options, &copy, &hook);
-    auto task = capture_thread(address_space, index, taker, copy, visit);
+    SnapshotTaker taker(target, threads[index].id, options, &copy, &hook);
+    auto task = capture_thread(address_space, threads[index].index, taker, copy, visit);
     while (const NextStep time = task.advance()) co_yield *time;
     const Status status = task.take_result().map([&] { ++visited_count; });
     if (status && options.defers_release && !taker.snapshot.blocked_context) co_return status;
     while (const NextStep time = taker.advance_release()) co_yield *time;
     co_return ignore_exit(status);
   };
-  auto task = run_concurrently(thread_ids->size(), kMaxConcurrentThreadCount, std::ref(visit_thread));
+  auto task = run_concurrently(threads.size(), kMaxConcurrentThreadCount, std::ref(visit_thread));
   while (const NextStep time = task.advance()) co_yield *time;
   const Status status = task.take_result();
   co_return status&& visited_count == 0 ? make_exited_error() : status;
@@ -136,7 +143,9 @@ CaptureResult capture_threads(AddressSpace& address_space, ThreadSelection selec
     if (is_accepted == true) threads.push_back(std::move(thread));
     return is_accepted;
   };
-  return visit_threads(address_space, selection, hook, options, add_thread).take_result().map([&] {
+  auto selected = select_threads(address_space.get_target(), selection, options.thread_id);
+  if (!selected) return forward_error(selected);
+  return visit_threads(address_space, std::move(*selected), hook, options, add_thread).take_result().map([&] {
     std::ranges::sort(threads, {}, &CapturedThread::index);
     return std::move(threads);
   });
@@ -206,8 +215,7 @@ Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid
   return make_error(EAGAIN, "the process changed the values during each attempt to read them");
 }
 
-Result<std::string> read_registers(CaptureTarget& target, TimePoint deadline) {
-  const pid_t thread_id = target.process->get_pid();
+Result<std::string> read_registers(CaptureTarget& target, pid_t thread_id, TimePoint deadline) {
   SnapshotTaker taker(target, thread_id, {.traces_stopped_thread = true, .deadline = deadline});
   const Status status = taker.take_snapshot().take_result();
   run_steps([&] { return taker.advance_release(); });

@@ -14,12 +14,21 @@ struct CapturedThread {
 
 enum class ThreadSelection : uint8_t { kMain, kAll };
 
+struct IndexedThread {
+  size_t index = 0;  // In Process::list_threads. 0 if only this thread is selected.
+  pid_t id = 0;
+};
+
+// `thread_id` selects only that thread, whatever the selection. Does not block.
+Result<std::vector<IndexedThread>> select_threads(CaptureTarget& target, ThreadSelection selection,
+                                                  std::optional<pid_t> thread_id);
+
 // Returns false to have the thread captured again.
 using ThreadVisitor = std::function<Result<bool>(CapturedThread&)>;
 
 // `visit` may change `hook`. It gets the threads in any order, except for those that have exited, and has
 // accepted at least one after a success. ESRCH can also mean that an execve has replaced the address space.
-StepTask<Status> visit_threads(AddressSpace& address_space, ThreadSelection selection,
+StepTask<Status> visit_threads(AddressSpace& address_space, std::vector<IndexedThread> threads,
                                const SnapshotHook& hook, CaptureOptions options, ThreadVisitor visit);
 
 // At least one thread, in the order of their indexes.
@@ -37,6 +46,6 @@ Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid
                         absl::FunctionRef<bool()> read, TimePoint deadline);
 
 // The content of `registers`. A sleeping thread has only those that /proc shows.
-Result<std::string> read_registers(CaptureTarget& target, TimePoint deadline);
+Result<std::string> read_registers(CaptureTarget& target, pid_t thread_id, TimePoint deadline);
 
 }  // namespace tgfs::process

@@ -91,8 +91,9 @@ std::string find_memory_directory(const Process& process) {
   return "";
 }
 
-SchedulerCounters read_scheduler_counters(const Process& process, pid_t thread_id) {
-  const std::string text = process.read_thread_file(thread_id, ThreadFile::kSchedulerCounters).value_or("");
+SchedulerCounters read_scheduler_counters(const Process& process, pid_t thread_id, PolledFile* file) {
+  const std::string text =
+      process.read_thread_file(thread_id, ThreadFile::kSchedulerCounters, file).value_or("");
   if (const uint64_t nanoseconds = parse_leading_number(text))
     return {std::chrono::nanoseconds(nanoseconds), parse_leading_number(text.substr(text.rfind(' ') + 1))};
   // The kernel may be built without scheduler statistics.

@@ -48,7 +48,8 @@ struct SchedulerCounters {
   bool operator==(const SchedulerCounters&) const = default;
 };
 
-SchedulerCounters read_scheduler_counters(const Process& process, pid_t thread_id);
+SchedulerCounters read_scheduler_counters(const Process& process, pid_t thread_id,
+                                          PolledFile* file = nullptr);
 inline std::chrono::nanoseconds read_thread_cpu_time(const Process& process, pid_t thread_id) {
   return read_scheduler_counters(process, thread_id).cpu_time;
 }

@@ -155,7 +155,7 @@ TEST_F(DisturbanceTest, ResumesAllThreadsWhileOneInspectionBlocks) {
     const Process& process = *processes.emplace_back(Process::open(target.get_pid()).value());
     captures.push_back(
         visit_threads(address_spaces.emplace_back(open_address_space(process, modules).value()),
-                      ThreadSelection::kMain, hook, CaptureOptions(), [](CapturedThread& thread) {
+                      {{0, target.get_pid()}}, hook, CaptureOptions(), [](CapturedThread& thread) {
                         EXPECT_TRUE(thread.stack.is_complete);
                         return true;
                       }));

@@ -67,6 +67,51 @@ TEST_F(SleepingStacksTest, ShowsTheNextSleepOfAThread) {
   EXPECT_THAT(read_path(path), HasSubstr("\nsleep_forever\n"));
 }
 
+TEST_F(SleepingStacksTest, CapturesOnlyTheThreadsThatHaveRun) {
+  constexpr int kThreadCount = 20;
+  // Each SIGUSR1 moves the first worker to its next function, and the second ends it.
+  const Target target(fmt::format(R"(exec /usr/bin/python3 -c "
+import os, signal, threading
+def wait_first(event): event.wait()
+def wait_second(event): event.wait()
+def work(events): wait_first(events[0]), wait_second(events[1])
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+events = [[threading.Event(), threading.Event()] for _ in range({})]
+for pair in events: threading.Thread(target=work, args=[pair]).start()
+print(os.getpid(), flush=True)
+for event in events[0] + events[1]: signal.sigwait([signal.SIGUSR1]), event.set()
+")",
+                                  kThreadCount));
+  if (target.read_proc_file("schedstat").ends_with(" 0\n")) GTEST_SKIP() << "no scheduler statistics";
+  const std::string path = target.get_path("thread_stacks");
+  const auto wait_for_counts = [&](int first_count, int second_count) {
+    return wait_until(kTestTimeout, [&] {
+      const std::string text = read_path(path);
+      const auto count_lines = [&](std::string_view prefix) {
+        return std::ranges::count_if(split_fields(text, '\n'),
+                                     [&](std::string_view line) { return line.starts_with(prefix); });
+      };
+      return count_lines("  wait_first") == first_count && count_lines("  wait_second") == second_count &&
+             count_lines("thread ") == 1 + first_count + second_count;
+    });
+  };
+  ASSERT_TRUE(wait_for_counts(kThreadCount, 0));
+  // A stop makes each thread run, and its capture then takes at least four more calls.
+  EXPECT_TRUE(wait_until(kTestTimeout, [&] {
+    for (int index = 0; index < 3; ++index) read_path(path);
+    const uint64_t unchanged_count = count_read_calls(path);
+    EXPECT_EQ(write_path(target.get_path("ctl"), "stop"), "ok");
+    const uint64_t changed_count = count_read_calls(path);
+    EXPECT_EQ(write_path(target.get_path("ctl"), "resume"), "ok");
+    return changed_count >= unchanged_count + uint64_t{4} * kThreadCount;
+  }));
+  kill(target.get_pid(), SIGUSR1);
+  ASSERT_TRUE(wait_for_counts(kThreadCount - 1, 1));
+  kill(target.get_pid(), SIGUSR1);
+  ASSERT_TRUE(wait_for_counts(kThreadCount - 1, 0));
+  EXPECT_THAT(read_path(path), HasSubstr(fmt::format("\nthread {}\n", kThreadCount - 1)));
+}
+
 TEST_F(SleepingStacksTest, ReportsTheExitOfAThread) {
   const Target target = start_target("sleep");
   ASSERT_TRUE(target.wait_for_state('S'));
