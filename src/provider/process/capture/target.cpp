@@ -19,13 +19,23 @@ Result<std::vector<pid_t>> CaptureTarget::list_threads() {
   });
 }
 
+void CaptureTarget::close_idle_timers() {
+  std::unique_lock lock(mutex);
+  const auto records = threads;
+  lock.unlock();
+  for (const auto& [thread_id, record] : records) record->timer.close_idle_timer();
+}
+
 std::shared_ptr<CaptureTarget> ModuleCache::get_target(const Process& process) {
   return targets_.find_or_create(process.get_key(),
                                  [&] { return std::make_shared<CaptureTarget>(process.shared_from_this()); });
 }
 
-void ModuleCache::remove_exited_targets() {
-  targets_.erase_values([](const CaptureTarget& target) { return target.process->has_exited(); });
+void ModuleCache::release_unused_descriptors() {
+  targets_.erase_values([](CaptureTarget& target) {
+    target.close_idle_timers();
+    return target.process->has_exited();
+  });
 }
 
 void ModuleCache::remove_all_targets() {

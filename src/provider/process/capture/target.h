@@ -57,6 +57,8 @@ struct CaptureTarget {
   // As Process::list_threads. Removes the records of all other threads.
   Result<std::vector<pid_t>> list_threads();
 
+  void close_idle_timers();
+
   const ProcessPointer process;
   std::array<std::atomic<Duration>, 2> read_times{};  // Of a read's steps, by ThreadSelection. 0 if unknown.
 
@@ -70,8 +72,8 @@ class ModuleCache {
  public:
   // Does not block.
   std::shared_ptr<CaptureTarget> get_target(const Process& process);
-  // Closes their descriptors.
-  void remove_exited_targets();
+  // Removes the targets that have exited, and the timers that no read has used since the previous call.
+  void release_unused_descriptors();
   void remove_all_targets();
 
   LruCache<Digest, unwind::CodeFile> files{1024};  // By identity.

@@ -73,13 +73,15 @@ StepTask<Status> SnapshotTaker::take_snapshot() {
     if (timer_) {
       co_yield Clock::now() + kSampleDelay;
       // The thread may be waiting for the caller's CPU, so the caller sleeps once before the first check.
-      for (TimePoint check_time = Clock::now() + kSampleDelay; !copy_sample();) {
+      bool has_sample = false;
+      for (TimePoint check_time = Clock::now() + kSampleDelay; !(has_sample = copy_sample());) {
         const TimePoint now = Clock::now();
         if (now >= attempt_deadline || (now >= check_time && !is_in_context(process_, thread_id_, {}))) break;
         if (now >= check_time) check_time = now + (now - attempt_time);
         co_yield now + std::clamp<Duration>((now - attempt_time) / 16, kSamplePollInterval, 5ms);
       }
-      is_complete = record->was_sampled = !timer_ || copy_sample();
+      is_complete = record->was_sampled = has_sample || copy_sample();
+      if (*is_complete) record->timer.keep_timer(std::move(timer_), process_);
       timer_.reset();
     } else if (stop_) {
       // The caller's other tasks join the same tracer.

@@ -1,8 +1,11 @@
 #include "provider/process/capture/user_mode_timer.h"
 
+#include <linux/capability.h>
 #include <linux/perf_event.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <atomic>
@@ -18,6 +21,10 @@ namespace {
 constexpr uint64_t kPeriodNanoseconds = 30'000;
 constexpr uint32_t kStackBytes = 60 << 10;
 constexpr size_t kRingBytes = 64 << 10;  // Holds one sample.
+
+constexpr int64_t kMaxKeptTimerCount = 512;  // Each holds a descriptor, and possibly a ring.
+
+std::atomic<int64_t> kept_timer_count = 0;
 
 size_t get_mapping_size() { return getpagesize() + kRingBytes; }
 
@@ -43,6 +50,20 @@ bool can_sample_kernel() {
   return is_allowed;
 }
 
+// The kernel exempts a process with CAP_IPC_LOCK in the initial user namespace, whose inode number is fixed.
+bool has_locked_memory_limit(pid_t pid) {
+  if (rlimit limit{}; prlimit(pid, RLIMIT_MEMLOCK, nullptr, &limit) == 0 && limit.rlim_cur == RLIM_INFINITY)
+    return false;
+  constexpr ino_t kInitialUserNamespace = 0xEFFFFFFD;
+  __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, pid};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> capabilities{};
+  struct stat status {};
+  return syscall(SYS_capget, &header, capabilities.data()) != 0 ||
+         (capabilities[0].effective & CAP_TO_MASK(CAP_IPC_LOCK)) == 0 ||
+         stat(format_short_path("/proc/{}/ns/user", pid).data(), &status) != 0 ||
+         status.st_ino != kInitialUserNamespace;
+}
+
 }  // namespace
 
 int choose_ignored_signal(const ThreadStatus& status) {
@@ -64,14 +85,19 @@ Result<std::unique_ptr<UserModeTimer>> UserModeTimer::create(pid_t thread_id, Ti
   return nullptr;
 }
 
-UserModeTimer::UserModeTimer(FileDescriptor event) : event_(std::move(event)) {
+void UserModeTimer::map_ring() {
+  if (ring_ != nullptr) return;
   void* mapping = mmap(nullptr, get_mapping_size(), PROT_READ | PROT_WRITE, MAP_SHARED, event_.get(), 0);
   if (mapping != MAP_FAILED) ring_ = static_cast<perf_event_mmap_page*>(mapping);
 }
 
+void UserModeTimer::unmap_ring() {
+  if (ring_ != nullptr) munmap(std::exchange(ring_, nullptr), get_mapping_size());
+}
+
 // SIGKILL can end a tracer at the return of either call, and its parent then calls this again.
 void UserModeTimer::close_event() {
-  if (ring_ != nullptr) munmap(std::exchange(ring_, nullptr), get_mapping_size());
+  unmap_ring();
   if (event_) close(event_.release());
 }
 
@@ -79,6 +105,7 @@ bool UserModeTimer::arm(int signal_number) {
   if (signal_number != 0 &&
       (fcntl(event_.get(), F_SETSIG, signal_number) != 0 || fcntl(event_.get(), F_SETFL, O_ASYNC) != 0))
     return false;
+  if (ring_ != nullptr) std::atomic_ref(ring_->data_tail) = std::atomic_ref(ring_->data_head).load();
   return ioctl(event_.get(), PERF_EVENT_IOC_REFRESH, 1) == 0;
 }
 
@@ -121,11 +148,41 @@ std::optional<StackSample> UserModeTimer::find_sample() const {
 Result<std::unique_ptr<UserModeTimer>> TimerSlot::take_timer(const Process& process, pid_t thread_id,
                                                              TimerUse use) {
   if (is_refused_) return nullptr;
+  if (auto kept = use == TimerUse::kSample ? take_kept_timer() : nullptr) {
+    kept->map_ring();
+    return kept;
+  }
   auto timer = UserModeTimer::create(thread_id, use);
   // perf_event_open takes no pidfd.
   if (!process.has_thread(thread_id)) return make_exited_error();
   is_refused_ = timer && !*timer;
   return timer;
+}
+
+TimerSlot::~TimerSlot() { take_kept_timer(); }
+
+std::unique_ptr<UserModeTimer> TimerSlot::take_kept_timer() {
+  const std::lock_guard lock(mutex_);
+  if (timer_) --kept_timer_count;
+  return std::move(timer_);
+}
+
+void TimerSlot::keep_timer(std::unique_ptr<UserModeTimer> timer, const Process& process) {
+  static const int64_t max_count = std::min(kMaxKeptTimerCount, sysconf(_SC_OPEN_MAX) / 16);
+  static const bool is_server_exempt = !has_locked_memory_limit(getpid());
+  const std::lock_guard lock(mutex_);
+  if (timer_ || kept_timer_count >= max_count) return;
+  if (!keeps_ring_) keeps_ring_ = is_server_exempt && !has_locked_memory_limit(process.get_pid());
+  if (!*keeps_ring_) timer->unmap_ring();
+  timer_ = std::move(timer);
+  ++kept_timer_count;
+}
+
+void TimerSlot::close_idle_timer() {
+  std::unique_lock lock(mutex_);
+  const bool was_used = std::exchange(keeps_ring_, std::nullopt).has_value();
+  lock.unlock();
+  if (!was_used) take_kept_timer();
 }
 
 bool are_samples_limited_to_user_mode() { return prepare_user_mode_timers() && !can_sample_kernel(); }

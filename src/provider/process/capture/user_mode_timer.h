@@ -7,6 +7,7 @@
 #pragma once
 
 #include <csignal>
+#include <mutex>
 
 #include "provider/arch/abi.h"
 #include "provider/process/capture/thread_state.h"
@@ -33,15 +34,18 @@ class UserModeTimer {
   // error if a later call may succeed. Waits for an execve of the thread's process.
   static Result<std::unique_ptr<UserModeTimer>> create(pid_t thread_id, TimerUse use);
 
-  explicit UserModeTimer(FileDescriptor event);
+  explicit UserModeTimer(FileDescriptor event) : event_(std::move(event)) { map_ring(); }
   UserModeTimer(const UserModeTimer&) = delete;
   ~UserModeTimer() { close_event(); }
 
   // Does not call the allocator. No other method may follow.
   void close_event();
+  // Does nothing if the ring is mapped.
+  void map_ring();
+  void unmap_ring();
   // False if the user has no lockable memory left for samples.
   bool can_sample() const { return ring_ != nullptr; }
-  // Sends no signal if `signal_number` is 0. May be called once.
+  // Sends no signal if `signal_number` is 0. A timer without one may be armed again after its sample.
   bool arm(int signal_number);
   // Returns false if the timer may have fired.
   bool cancel();
@@ -59,18 +63,30 @@ class UserModeTimer {
   perf_event_mmap_page* ring_ = nullptr;
 };
 
-// Remembers whether the kernel refuses a thread's timers. Thread-safe.
-//
-// No timer outlives its snapshot: its buffer counts as the user's locked memory, which io_uring and
-// MSG_ZEROCOPY compare with the job's RLIMIT_MEMLOCK.
+// Keeps a thread's sampling timer between reads, and whether the kernel refuses its timers. Thread-safe.
 class TimerSlot {
  public:
+  TimerSlot() = default;
+  TimerSlot(const TimerSlot&) = delete;
+  ~TimerSlot();
+
   bool is_refused() const { return is_refused_; }
   // As UserModeTimer::create.
   Result<std::unique_ptr<UserModeTimer>> take_timer(const Process& process, pid_t thread_id, TimerUse use);
+  // `timer` is for TimerUse::kSample, and has given its sample. Its ring counts as the user's locked memory,
+  // which io_uring and MSG_ZEROCOPY compare with RLIMIT_MEMLOCK, so the ring stays only if neither `process`
+  // nor the node server is subject to that limit.
+  void keep_timer(std::unique_ptr<UserModeTimer> timer, const Process& process);
+  // Closes the timer unless it has been used since the previous call.
+  void close_idle_timer();
 
  private:
+  std::unique_ptr<UserModeTimer> take_kept_timer();
+
   std::atomic<bool> is_refused_ = false;
+  std::mutex mutex_;  // Guards the members below.
+  std::unique_ptr<UserModeTimer> timer_;
+  std::optional<bool> keeps_ring_;  // Decided again after each call of `close_idle_timer`.
 };
 
 // Whether samples can be taken only in user mode, so that they under-count system calls.

@@ -3,6 +3,7 @@
 #include "base/common/polling_round.h"
 #include "fixture.h"
 #include "provider/entry/file_query.h"
+#include "provider/process/capture/thread_capture.h"
 #include "provider/process/capture/thread_state.h"
 #include "provider/process/capture/user_mode_timer.h"
 
@@ -12,6 +13,35 @@ namespace {
 using testing::HasSubstr;
 
 using PreparedTargetTest = ProviderTest;
+
+TEST_F(PreparedTargetTest, KeepsOneTimerWhileReadsContinue) {
+  const Target target = start_target("spin");
+  const ProcessPointer process = Process::open(target.get_pid()).value();
+  ModuleCache modules;
+  const auto capture_stack = [&] {
+    AddressSpace address_space = open_address_space(*process, modules).value();
+    EXPECT_TRUE(capture_threads(address_space, ThreadSelection::kMain).value().front().stack.is_complete);
+  };
+  const auto count_timers = [] {
+    return std::ranges::count_if(std::filesystem::directory_iterator("/proc/self/fd"), [](const auto& entry) {
+      std::error_code error;
+      return std::filesystem::read_symlink(entry, error) == "anon_inode:[perf_event]";
+    });
+  };
+  const int kept_count = prepare_user_mode_timers() ? 1 : 0;
+  const auto initial_count = count_timers();
+  for (int index = 0; index < 3; ++index) {
+    // The target may still be asleep, which needs no timer.
+    EXPECT_TRUE(wait_until(kTestTimeout, [&] {
+      capture_stack();
+      return count_timers() == initial_count + kept_count;
+    }));
+    modules.release_unused_descriptors();
+    EXPECT_EQ(count_timers(), initial_count + kept_count);
+  }
+  modules.release_unused_descriptors();
+  EXPECT_EQ(count_timers(), initial_count);
+}
 
 TEST_F(PreparedTargetTest, NamesEqualCodeThatHasReplacedALibrary) {
   // The libraries have equal headers and code, and differ in a name, and in the build ID if they have one.
