@@ -50,6 +50,31 @@ struct ContentSlot {
   ContentState get_state() const { return state; }
 };
 
+// Returns the indexes of `slots` in the order in which `max_bytes` keeps them: most members first.
+std::vector<uint32_t> sort_by_priority(std::span<const ContentSlot> slots);
+
+// Stores the common prefixes of a collector's contents once. `max_bytes` then applies to the merged size of a
+// selection of the contents.
+class ContentMerger {
+ public:
+  virtual ~ContentMerger() = default;
+
+  // Takes the bytes of a kAvailable slot, unless it has done so.
+  virtual void take_content(uint32_t slot_index) = 0;
+  // Also adds that content to the selection.
+  virtual void select_content(uint32_t slot_index) = 0;
+  virtual void clear_selection() = 0;
+  virtual uint64_t get_selected_bytes() const = 0;
+  // Returns the merged size of all contents that it has taken.
+  virtual uint64_t get_stored_bytes() const = 0;
+};
+
+// The content of one of the processes in a member's `children/`.
+struct ChildContent {
+  uint32_t member_index = 0;
+  Bytes bytes;
+};
+
 // What a transform knows about a content that it gets in parts. The defaults describe a whole content.
 struct TransformProgress {
   bool is_streaming = false;  // The call may come from any thread, so it must not use a cache.
@@ -83,6 +108,9 @@ class Collector {
 
   // Returns the distinct contents so far. `add_state` only appends slots, and invalidates the span.
   virtual std::span<ContentSlot> get_contents() { return {}; }
+  // Returns null unless the output in `format` has merged contents. The caller may leave more than
+  // `max_bytes` of them available; `find_members` then omits the excess.
+  virtual ContentMerger* get_merger(Format /*format*/) { return nullptr; }
   // Sets the holder of each kMissing slot to a node outside `excluded_nodes`, or to kNoNode if none has it.
   virtual void reassign_holders(const RangeSet& /*excluded_nodes*/) {}
   // Returns the table indexes of the members whose content is in `state` (kMissing or kOmitted). Called after
@@ -127,6 +155,16 @@ class Filter {
   virtual Result<std::string> map_transformed(NodeId node, std::span<Result<Bytes>> members,
                                               std::vector<RetainedContent>& retained) {
     return map_members(node, members, retained);
+  }
+
+  // Whether it also takes the same file of each member's children. A node then calls `map_with_children`
+  // instead, with the children in the order of their members. Only the event loop passes `may_use_cache`.
+  virtual bool reads_children() const { return false; }
+  virtual Result<std::string> map_with_children(NodeId node, std::span<Result<Bytes>> members,
+                                                std::span<const ChildContent> /*children*/,
+                                                std::vector<RetainedContent>& retained,
+                                                bool /*may_use_cache*/) {
+    return map_transformed(node, members, retained);
   }
 
   // Merges one or more states of disjoint node sets. The overlay sorts them by their lowest node, which a

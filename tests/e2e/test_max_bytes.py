@@ -1,5 +1,7 @@
 """Contents that do not merge are kept up to `max_bytes`, and the other members are named as omitted."""
 
+import json
+
 import pytest
 
 from tgfs_testing import generate_workload, parse_rank_set
@@ -27,10 +29,33 @@ def test_nothing_is_omitted_at_the_limit(cluster):
 
 
 def test_tree_is_computed_from_exactly_the_kept_members(cluster):
-    report = cluster.read_job_file("stack", filter="tree", max_bytes=100_000)
+    report = cluster.read_job_file("stack", filter="tree", max_bytes=20_000)
     omitted = parse_rank_set(report["members"]["omitted"])
     assert 0 < len(omitted) < 512
     cluster.model.check_stacks(report, absent=omitted)
+
+
+def test_limit_of_a_tree_counts_each_common_prefix_once(start_cluster):
+    prefix = [f"frame_{depth}_{'x' * 80}" for depth in range(45)]
+    stacks = [
+        {"ranks": "0-19899", "frames": [*prefix, "tile_{rank}"]},
+        {"ranks": "19900-19999", "frames": [*prefix, "wait"]},
+    ]
+    job = {"name": "job", "rank_count": 20000, "placement": "block", "stacks": stacks}
+    cluster = start_cluster({"node_count": 8, "jobs": [job]}, "--fan-out", "2")
+
+    def read_tree(max_bytes):
+        path = f"jobs/job/@all:filter=tree:format=json:timeout=60s:max_bytes={max_bytes}/stack"
+        report = json.loads(cluster.run("read", path, check=False).stdout)
+        return report["members"]["omitted"], [(node["frame"], node["members"]) for node in report["result"]]
+
+    def build_tree(tile_count):
+        tiles = sorted((f"tile_{rank}", str(rank)) for rank in range(tile_count))
+        return [*((frame, "") for frame in prefix), ("wait", "19900-19999"), *tiles]
+
+    for tile_count, omitted in ((19900, ""), (19899, "19899"), (100, "100-19899")):
+        expected = build_tree(tile_count)
+        assert read_tree(sum(len(frame) + 1 for frame, _ in expected)) == (omitted, expected)
 
 
 def test_more_distinct_contents_than_the_cache_takes(start_cluster):

@@ -89,4 +89,15 @@ std::vector<bool> FunctionIdPruner::find_needed_ids(Stack stack) const {
   return is_needed;
 }
 
+void FunctionIdPruner::add_sibling(uint32_t parent, std::string_view frame) {
+  const FrameParts parts = split_frame(frame);
+  add_id(ids_by_callers_, parent ^ hash_name(parts), parts.id);
+}
+
+bool FunctionIdPruner::needs_id(uint32_t parent, const FrameParts& parts) const {
+  const auto entry = ids_by_callers_.find(parent ^ hash_name(parts));
+  return is_unnamed_frame(trim_text(parts.name)) ||
+         (entry != ids_by_callers_.end() && entry->second == kAmbiguous);
+}
+
 }  // namespace tgfs

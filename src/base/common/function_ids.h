@@ -42,6 +42,12 @@ class FunctionIdPruner {
   void add_callers(Stack stack);
   // Returns whether each frame needs its ID.
   std::vector<bool> find_needed_ids(Stack stack) const;
+
+  // The same for the frames of a prefix tree, where `parent` identifies a frame's callers, and an unnamed
+  // function always needs its ID. Each frame that has siblings is added before the first query.
+  void add_sibling(uint32_t parent, std::string_view frame);
+  bool needs_id(uint32_t parent, const FrameParts& parts) const;
+
   size_t count_bytes() const {
     return (ids_by_name_.capacity() + ids_by_callers_.capacity()) * sizeof(IdTable::value_type);
   }

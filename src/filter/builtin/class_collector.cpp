@@ -163,6 +163,15 @@ void ClassCollector::prune_function_ids(Output& output) {
   output.release_bytes(pruner.count_bytes());
 }
 
+std::vector<FoldedMembers> ClassCollector::format_members(Output& output, bool with_members) {
+  if (!with_members) return std::vector<FoldedMembers>(slots_.size());
+  const uint64_t folding_bytes = partition_.estimate_folding_bytes();
+  output.claim_bytes(folding_bytes);
+  std::vector<FoldedMembers> names = partition_.format_members();
+  output.release_bytes(folding_bytes);  // The output counts each set that it takes.
+  return names;
+}
+
 void ClassCollector::take_classes(Output& output, const std::function<void(ContentClass)>& visit,
                                   bool with_members) {
   prune_function_ids(output);
@@ -174,11 +183,7 @@ void ClassCollector::take_classes(Output& output, const std::function<void(Conte
                        index);
   }
   std::ranges::sort(order);
-  const uint64_t folding_bytes = with_members ? partition_.estimate_folding_bytes() : 0;
-  output.claim_bytes(folding_bytes);
-  std::vector<FoldedMembers> names =
-      with_members ? partition_.format_members() : std::vector<FoldedMembers>(slots_.size());
-  output.release_bytes(folding_bytes);  // The output counts each set that it takes.
+  std::vector<FoldedMembers> names = format_members(output, with_members);
   for (const auto& [key, index] : order) {
     Bytes content = std::exchange(slots_[index].bytes, {});
     visit({content.view, slots_[index].member_count, std::move(names[index]), std::move(content.owner)});

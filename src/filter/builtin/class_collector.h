@@ -34,7 +34,7 @@ class ClassCollector : public Collector {
   std::span<ContentSlot> get_contents() final { return slots_; }
   void reassign_holders(const RangeSet& excluded_nodes) final;
   RangeSet find_members(ContentState state) override;
-  uint64_t count_overhead_bytes() const final;
+  uint64_t count_overhead_bytes() const override;
   std::optional<uint64_t> count_members() const final;
   void set_parallel_runner(ParallelRunner run_tasks) final { partition_.set_parallel_runner(run_tasks); }
   Result<Chunks> render(Format format) final;
@@ -45,6 +45,8 @@ class ClassCollector : public Collector {
   // Visits the classes whose content is available, largest first, and equal ones in member table order. Each
   // takes its content out of its slot, so that contents are freed while the output grows.
   void take_classes(Output& output, const std::function<void(ContentClass)>& visit, bool with_members = true);
+  // Returns the members of each slot, or empty sets without `with_members`.
+  std::vector<FoldedMembers> format_members(Output& output, bool with_members);
   // Label `n` of the partition is slot `n - 1`.
   Partition& get_partition() { return partition_; }
   const MemberTable& get_members() const { return members_; }

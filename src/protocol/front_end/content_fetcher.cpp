@@ -1,7 +1,8 @@
 #include "protocol/front_end/content_fetcher.h"
 
 #include <algorithm>
-#include <numeric>
+
+#include "protocol/overlay/content_parts.h"
 
 namespace tgfs {
 namespace {
@@ -33,11 +34,20 @@ ContentFetcher::ContentFetcher(Coordinator& coordinator, ReadResources& resource
       parameters_(parameters),
       on_progress_(std::move(on_progress)),
       max_transit_bytes_(kMinReadWindowBytes *
-                         (1 + coordinator.get_max_round_trip_time() / kRoundTripPerMinWindow)) {}
+                         (1 + coordinator.get_max_round_trip_time() / kRoundTripPerMinWindow)) {
+  if (ContentMerger* merger = collector.get_merger(parameters.format))
+    merging_.emplace(collector, *merger, parameters.max_bytes);
+}
 
 void ContentFetcher::admit_new_contents(bool may_omit) {
   retry_parts(std::exchange(unassigned_parts_, {}));
   const std::span<ContentSlot> slots = collector_.get_contents();
+  if (merging_) {
+    decided_slot_count_ = static_cast<uint32_t>(slots.size());
+    merging_->add_new_contents(may_omit);
+    admit_further_contents();
+    return;
+  }
   for (; counted_slot_count_ < slots.size(); ++counted_slot_count_)
     total_byte_count_ += slots[counted_slot_count_].size;
   if (total_byte_count_ <= parameters_.max_bytes) {
@@ -48,19 +58,32 @@ void ContentFetcher::admit_new_contents(bool may_omit) {
   }
 }
 
+bool ContentFetcher::admit_further_contents() {
+  if (!merging_) return false;
+  const std::span<ContentSlot> slots = collector_.get_contents();
+  uint64_t queued_bytes = 0;
+  for (const Part& part : queue_) queued_bytes += get_part_length(slots[part.slot_index], part.offset);
+  while (queued_bytes < kWindowBytes / 2) {
+    const std::optional<uint32_t> index = merging_->admit_next_content();
+    if (!index) break;
+    admit_content(*index);
+    if (slots[*index].state == ContentState::kAvailable) {
+      merging_->merge_content(*index);
+    } else {
+      queued_bytes += slots[*index].size;
+    }
+  }
+  return true;
+}
+
 // Decides every content anew, so that the order of the replies has no effect.
 void ContentFetcher::select_contents() {
   const std::span<ContentSlot> slots = collector_.get_contents();
-  std::vector<uint32_t> indexes(slots.size());
-  std::iota(indexes.begin(), indexes.end(), 0);
-  std::ranges::sort(indexes, {}, [slots](uint32_t index) {
-    return uint64_t{UINT32_MAX - slots[index].member_count} << 32 | slots[index].first_index;
-  });
   const uint32_t earlier_count = std::exchange(decided_slot_count_, static_cast<uint32_t>(slots.size()));
   // Invariant: `admitted_byte_count_` is at most `max_bytes`, and only admitted contents are fetched. Cached
   // contents count too, so the omitted members do not depend on the cache.
   admitted_byte_count_ = 0;
-  for (const uint32_t index : indexes) {
+  for (const uint32_t index : sort_by_priority(slots)) {
     ContentSlot& slot = slots[index];
     const bool was_admitted = index < earlier_count && slot.state != ContentState::kOmitted;
     if (slot.size > parameters_.max_bytes - admitted_byte_count_) {
@@ -223,11 +246,9 @@ Status ContentFetcher::store_parts(std::string_view state) {
   const Bytes reply =
       decided_slot_count_ > kMaxCachedSlotCount ? make_bytes(std::string(state)) : Bytes{state};
   Status status = catch_decode_error([&]() -> Status {
-    for (ByteReader reader(reply.view); reader.get_remaining_size() > 0;) {
-      ContentPart part;
-      reader.read(part);
-      store_part(part, reply.owner);
-    }
+    ContentPartReader reader(reply.view);
+    while (const std::optional<ContentPart> part = reader.read_part())
+      store_part(*part, reader.is_in_state() ? reply.owner : nullptr);
     return {};
   });
   report_progress();
@@ -241,13 +262,14 @@ void ContentFetcher::store_part(const ContentPart& part, const std::shared_ptr<c
   if (slot.state != ContentState::kMissing) return;
   if (part.offset + part.bytes.size() > slot.size) throw DecodeError("part exceeds its content");
   const bool should_cache = part.slot_index < kMaxCachedSlotCount;
-  auto content = !should_cache && part.bytes.size() == slot.size ? Bytes{part.bytes, owner}
-                                                                 : assemble_content(part, slot.size);
+  auto content = !should_cache && owner && part.bytes.size() == slot.size ? Bytes{part.bytes, owner}
+                                                                          : assemble_content(part, slot.size);
   if (!content) return;
   slot.bytes = std::move(*content);
   slot.state = ContentState::kAvailable;
   --missing_content_count_;
   if (should_cache) resources_.cache.add_content(slot.digest, slot.bytes);
+  if (merging_) merging_->merge_content(part.slot_index);
 }
 
 std::optional<Bytes> ContentFetcher::assemble_content(const ContentPart& part, uint32_t content_size) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "filter/filter.h"
+#include "protocol/front_end/merged_admission.h"
 #include "protocol/front_end/read_resources.h"
 #include "protocol/overlay/coordinator.h"
 
@@ -20,6 +21,7 @@ class ContentFetcher {
     uint64_t operation_number = 0;
     Deadlines deadlines;
     uint64_t max_bytes = 0;
+    Format format = Format::kText;
   };
 
   // `on_progress` runs after each batch, and may destroy the fetcher.
@@ -31,9 +33,14 @@ class ContentFetcher {
   // Queues the collector's new contents. If they exceed `max_bytes`, then with `may_omit` those with
   // the fewest members are omitted, and without it all wait for a later call.
   void admit_new_contents(bool may_omit);
+  // For a collector that merges its contents, queues those for which the latest batches have made room.
+  // Returns false for any other.
+  bool admit_further_contents();
   // Starts to fetch the queued contents.
   void send_batches();
-  uint64_t get_admitted_bytes() const { return admitted_byte_count_; }
+  uint64_t get_admitted_bytes() const {
+    return merging_ ? merging_->count_held_bytes() : admitted_byte_count_;
+  }
   uint64_t get_max_content_bytes() const { return max_content_bytes_; }
   // Returns whether every content has arrived or has no holder left.
   bool is_idle() const { return missing_content_count_ == 0 || batches_.empty(); }
@@ -72,7 +79,7 @@ class ContentFetcher {
   void leave_window(Batch& batch);
   void adapt_window(const Batch& batch);
   Status store_parts(std::string_view state);
-  // `owner` keeps `part.bytes` valid.
+  // `owner`, unless it is null, keeps `part.bytes` valid.
   void store_part(const ContentPart& part, const std::shared_ptr<const void>& owner);
   // Returns the whole content if `part` completes it.
   std::optional<Bytes> assemble_content(const ContentPart& part, uint32_t content_size);
@@ -85,6 +92,7 @@ class ContentFetcher {
   Collector& collector_;
   Parameters parameters_;
   std::function<void()> on_progress_;
+  std::optional<MergedAdmission> merging_;  // If set, replaces `select_contents`.
   uint64_t admitted_byte_count_ = 0;
   uint64_t max_content_bytes_ = 0;
   uint64_t window_bytes_ = 0;

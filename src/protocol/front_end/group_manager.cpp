@@ -442,6 +442,7 @@ ReadParameters GroupManager::prepare_read(GroupHandle id, const OpenHandle& hand
                             options.max_bytes,
                             compute_sharing_key(handle.path)};
   parameters.deadlines.timeout = options.timeout;
+  parameters.format = options.format;
   // Other handles of the same files may share the trip. A read with the default timeout ends soon anyway.
   if (options.timeout > GroupOptions().timeout) {
     parameters.is_abandoned = [this, files = handle.files, has_abandoned_reads = handle.has_abandoned_reads] {

@@ -30,8 +30,9 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
         collector_(has_first_states_ ? std::move(parameters_.first_read->collector)
                                      : parameters_.filter->create_collector(parameters_.membership->table,
                                                                             parameters_.max_bytes)),
-        fetcher_(coordinator, resources, *collector_, {number_, parameters_.deadlines, parameters_.max_bytes},
-                 [this] { finish_if_idle(); }) {
+        fetcher_(coordinator, resources, *collector_,
+                 {number_, parameters_.deadlines, parameters_.max_bytes, parameters_.format},
+                 [this] { continue_fetch(); }) {
     collector_->set_parallel_runner(resources.run_tasks);
   }
 
@@ -100,10 +101,20 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
     return status;
   }
 
-  // Reserves before it fetches, so that a read beyond the budget is refused before its contents travel.
   void fetch_new_contents() {
-    const auto self = shared_from_this();
     fetcher_.admit_new_contents(may_omit_);
+    fetch_admitted_contents();
+  }
+
+  void continue_fetch() {
+    const auto self = shared_from_this();
+    if (on_done_ && fetcher_.admit_further_contents()) fetch_admitted_contents();
+    finish_if_idle();
+  }
+
+  // Reserves before it fetches, so that a read beyond the budget is refused before its contents travel.
+  void fetch_admitted_contents() {
+    const auto self = shared_from_this();
     const uint64_t content_bytes = fetcher_.get_admitted_bytes();
     // Rendering frees each content once its output, which is slightly longer, is complete.
     const uint64_t render_bytes =

@@ -20,6 +20,7 @@ struct ReadParameters {
   uint64_t max_bytes = 0;
   Digest key;  // Equal for reads of one path with equal options.
   bool will_render = true;
+  Format format = Format::kText;
   std::shared_ptr<FirstRead> first_read;  // If set, this read completes that one.
   std::function<bool()> is_abandoned;     // If set, returns whether no client awaits the result any longer.
 };

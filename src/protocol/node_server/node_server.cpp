@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include "base/common/event_log.h"
+#include "protocol/overlay/content_parts.h"
 
 namespace tgfs {
 namespace {
@@ -176,6 +177,7 @@ Result<NodeResult> NodeServer::fetch_contents(OperationId id, std::string_view r
   std::ranges::sort(retained, {}, &RetainedContent::digest);
   return catch_decode_error([&]() -> Result<NodeResult> {
     std::string parts;
+    std::string_view previous;
     for (ByteReader reader(requests); reader.get_remaining_size() > 0;) {
       ContentRequest request;
       reader.read(request);
@@ -184,7 +186,8 @@ Result<NodeResult> NodeServer::fetch_contents(OperationId id, std::string_view r
         return make_error(EBADMSG, "the read has no content with the requested digest");
       }
       const Bytes part = select_range(content->bytes, {request.offset, request.length});
-      ByteWriter(parts).write(ContentPart{request.slot_index, request.offset, part.view});
+      append_content_part(parts, {request.slot_index, request.offset, part.view},
+                          std::exchange(previous, part.view));
     }
     return NodeResult{.state = std::move(parts)};
   });

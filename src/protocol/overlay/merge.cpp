@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <unordered_set>
+#include "protocol/overlay/content_parts.h"
 #include "protocol/overlay/invariant.h"
 #include "protocol/overlay/listing_merge.h"
 #include "protocol/overlay/open_state.h"
@@ -17,6 +18,7 @@ Result<std::string> merge_states(const OperationBody& operation, std::span<const
     return merge_listings(states).map(encode_value<std::vector<ListingEntry>>);
   }
   if (std::holds_alternative<OpenOperation>(operation)) return merge_open_states(states);
+  if (std::holds_alternative<FetchOperation>(operation)) return merge_content_parts(states);
   std::string records;
   for (const std::string_view state : states) records += state;
   return records;

@@ -11,13 +11,12 @@ namespace {
 
 constexpr uint32_t kNone = PrefixNode::kNone;
 
-// The nodes' `frame` fields are not valid.
-std::vector<PrefixNode> build_frame_tree(const std::vector<StackClass>& classes, bool are_disjoint) {
-  std::vector<std::string> texts;
+// Adds the classes to `tree`.
+PrefixLayout build_frame_tree(PrefixTree& tree, const std::vector<StackClass>& classes, bool are_disjoint) {
+  std::vector<PrefixTree::SegmentId> stacks;
   for (const StackClass& stack_class : classes)
-    texts.push_back(fmt::format("{}\n", fmt::join(stack_class.frames, "\n")));
-  const std::vector<std::string_view> stacks(texts.begin(), texts.end());
-  return tgfs::build_prefix_tree(stacks, [&](std::span<const uint32_t> indexes) {
+    stacks.push_back(tree.insert_stack(fmt::format("{}\n", fmt::join(stack_class.frames, "\n"))));
+  return PrefixLayout(tree, stacks, [&](std::span<const uint32_t> indexes) {
     if (are_disjoint)
       return std::transform_reduce(indexes.begin(), indexes.end(), uint64_t{0}, std::plus(),
                                    [&](uint32_t index) { return classes[index].ranks.size(); });
@@ -86,7 +85,8 @@ std::vector<TreeNode> build_prefix_tree(const Report& report, size_t range_count
   std::vector<TreeNode> nodes;
   std::vector<Range> frame_ranges;
   std::vector<size_t> node_indexes;  // For each frame.
-  for (const PrefixNode& frame : build_frame_tree(classes, are_disjoint)) {
+  PrefixTree tree;
+  build_frame_tree(tree, classes, are_disjoint).visit_nodes([&](const PrefixNode& frame) {
     const bool is_only_child = frame.parent != kNone && frame.is_first_child && frame.is_last_child;
     if (!is_only_child || nodes.back().ending_class != nullptr) {
       TreeNode node{.rank_count = frame.member_count, .is_last_child = frame.is_last_child};
@@ -102,9 +102,9 @@ std::vector<TreeNode> build_prefix_tree(const Report& report, size_t range_count
       frame_ranges.push_back({first_frame, first_frame});
     }
     ++frame_ranges.back().end;
-    if (frame.stack_index != kNone) nodes.back().ending_class = &classes[frame.stack_index];
+    if (!frame.ending_indexes.empty()) nodes.back().ending_class = &classes[frame.ending_indexes.front()];
     node_indexes.push_back(nodes.size() - 1);
-  }
+  });
   fill_frames(nodes, frame_ranges);
   for (size_t index = 0; range_count > 0 && index < nodes.size(); ++index) {
     const bool is_majority = are_disjoint && 2 * nodes[index].rank_count > size_sum;

@@ -1,7 +1,6 @@
 #!/bin/bash
 # The default memory budget suffices for the JSON and dot trees of 512,000 short, distinct stacks, which are far below the
 # 150 MiB of docs/limits.md. trigger=0 reads the formats text and folded.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 cat > workload.json << 'END'
