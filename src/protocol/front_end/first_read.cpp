@@ -15,7 +15,7 @@ std::string_view find_rank_file_name(const Path& path) {
   if (classify_path(path) != PathKind::kGeneratedFile) return {};
   if (!is_merged_path(path) && !has_literal_component(path, 2, kJobsDirectory)) return {};
   const PathComponent& file = path.components.back();
-  if (file.is_selector || has_literal_component(path, path.components.size() - 2, "globals")) return {};
+  if (file.is_selector || has_expression_directory(path, path.components.size() - 2)) return {};
   return file.text;
 }
 

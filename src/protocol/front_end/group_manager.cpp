@@ -32,7 +32,7 @@ bool is_pinned_by_member(const Path& path, std::span<const std::string> relative
   const PathKind kind = classify_path(path);
   if (kind != PathKind::kControlFile && kind != PathKind::kGeneratedFile) return false;
   const std::string& name = relative_path.front();
-  return relative_path.size() == 1 ? name != "evidence" : name == "globals";
+  return relative_path.size() == 1 ? name != "evidence" : is_expression_directory(name);
 }
 
 bool is_part_of_open(WriteMode mode) {

@@ -13,9 +13,9 @@ PathKind classify_by_depth(const Path& path, size_t file_depth) {
 
 // Classifies a path below a process's directory, whose entries are at `entry_depth`.
 PathKind classify_process_path(const Path& path, size_t entry_depth) {
-  if (has_literal_component(path, entry_depth - 1, "globals"))
-    return classify_by_depth(path, entry_depth + 1);
-  if (has_literal_component(path, entry_depth - 1, "children"))
+  if (has_expression_directory(path, entry_depth - 1)) return classify_by_depth(path, entry_depth + 1);
+  if (has_literal_component(path, entry_depth - 1, "children") ||
+      has_literal_component(path, entry_depth - 1, "threads"))
     return classify_process_path(path, entry_depth + 2);  // children/INDEX/FILE
   return classify_by_depth(path, entry_depth);
 }

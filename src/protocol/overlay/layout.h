@@ -24,6 +24,16 @@ inline bool has_node_selector(const Path& path) {
   return !is_merged_path(path) && path.components.size() > 1 && path.components[1].is_selector;
 }
 
+// For a directory of a process that has a file for each expression.
+inline bool is_expression_directory(std::string_view name) {
+  return name == "globals" || name == "values" || name == "summaries";
+}
+
+inline bool has_expression_directory(const Path& path, size_t index) {
+  return index < path.components.size() && !path.components[index].is_selector &&
+         is_expression_directory(path.components[index].text);
+}
+
 enum class PathKind : uint8_t {
   kUnknown,
   kDirectory,

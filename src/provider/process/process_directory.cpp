@@ -1,6 +1,7 @@
 #include "provider/process/process_directory.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/common/control_command.h"
 #include "base/common/digest.h"
@@ -8,6 +9,7 @@
 #include "provider/process/capture/loaded_files.h"
 #include "provider/process/capture/stack_read.h"
 #include "provider/process/communication.h"
+#include "provider/process/facts.h"
 #include "provider/process/variables.h"
 
 namespace tgfs::process {
@@ -19,9 +21,9 @@ using enum ThreadSelection;
 
 constexpr std::string_view kChildrenName = "children";
 constexpr std::string_view kGlobalsName = "globals";
+constexpr std::string_view kThreadsName = "threads";
 
 enum class Content : uint8_t {
-  kCommandLine,
   kCommunication,
   kControl,
   kEvidence,
@@ -31,6 +33,7 @@ enum class Content : uint8_t {
   kRegisters,
   kStacks,
   kStatus,
+  kText,  // From `read_text`.
   kVariables,
   kWaits
 };
@@ -39,7 +42,13 @@ struct FileType {
   std::string_view name;
   Content content;
   StackFormat stack_format;
+  Result<std::string> (*read_text)(const Process&) = nullptr;
 
+  // Whether `threads/N/` has such a file too.
+  bool describes_thread() const {
+    return (content == Content::kStacks && stack_format.selection == kMain) ||
+           content == Content::kRegisters || content == Content::kStatus || content == Content::kVariables;
+  }
   Attributes get_attributes() const {
     return content == Content::kControl ? kWritableFileAttributes : kReadOnlyFileAttributes;
   }
@@ -47,11 +56,16 @@ struct FileType {
 
 constexpr FileType kGlobalType{kGlobalsName, Content::kGlobal};
 constexpr auto kFileTypes = std::to_array<FileType>({
-    {"cmdline", Content::kCommandLine},
+    {"affinity", Content::kText, {}, read_affinity},
+    {"cmdline", Content::kText, {}, read_command_line},
     {"communication", Content::kCommunication},
     {"ctl", Content::kControl},
+    {"descriptors", Content::kText, {}, read_descriptors},
+    {"environment", Content::kText, {}, read_environment},
     {"evidence", Content::kEvidence},
+    {"limits", Content::kText, {}, read_limits},
     {"maps", Content::kLoadedFiles},
+    {"memory", Content::kText, {}, read_memory_usage},
     {"native_stack", Content::kStacks, {kMain, kFunction, kNativeFrames}},
     {"native_stack_source", Content::kStacks, {kMain, kSource, kNativeFrames}},
     {"native_thread_stacks", Content::kStacks, {kAll, kFunction, kNativeFrames}},
@@ -97,14 +111,16 @@ class ProcessEntry : public Entry {
   // Each file has its own key, so a read that hangs holds up neither `ctl` nor the other files. All of
   // `globals/` shares one, which bounds the threads that its names can block.
   uint64_t make_call_key(std::string_view path) const {
-    return compute_digest(path.starts_with(kGlobalsName) ? kGlobalsName : path).low + process_->get_key();
+    return compute_digest(path.starts_with(kGlobalsName) ? kGlobalsName : path).low + process_->get_key() +
+           (thread_ ? std::rotl<uint64_t>(thread_->id, 40) : 0);
   }
 
   StatePointer state_;
   ProcessPointer process_;
   RankEvidence rank_evidence_ = RankEvidence::kProof;  // At its lookup, if it was found as a rank.
   QualifiedRankPointer qualified_rank_;
-  bool is_rank_ = false;  // It was found as that rank, not as its descendant.
+  bool is_rank_ = false;                // It was found as that rank, not as its descendant.
+  std::optional<PinnedThread> thread_;  // Set in and below `threads/N/`.
 };
 
 class ProcessFile : public ProcessEntry {
@@ -116,7 +132,8 @@ class ProcessFile : public ProcessEntry {
         evidence_(type.content == Content::kEvidence ? std::make_shared<EvidenceReader>() : nullptr) {}
 
   Attributes get_attributes() const override { return type_.get_attributes(); }
-  bool is_shareable() const override { return !evidence_; }
+  // A later open may find another thread at the index.
+  bool is_shareable() const override { return !evidence_ && !thread_; }
   uint64_t get_call_key(std::span<const std::string> /*relative_path*/) const override {
     return make_call_key(type_.name);
   }
@@ -130,10 +147,14 @@ class ProcessFile : public ProcessEntry {
   Result<Bytes> read_with_queries(const ByteRange& range, Blocking blocking, QueryContext& queries) override {
     if (const Status status = check_rank(blocking, /*needs_new_scan=*/false); !status)
       return forward_error(status);
-    if (blocking == Blocking::kAllowed)
-      return retry_after_exec(*process_, [&] { return generate_content(range, queries); });
-    return type_.content == Content::kStacks ? read_stacks(make_stack_read(range), blocking, queries)
-                                             : make_would_block_error();
+    if (blocking == Blocking::kForbidden) {
+      return type_.content == Content::kStacks && !thread_
+                 ? read_stacks(make_stack_read(range), blocking, queries)
+                 : make_would_block_error();
+    }
+    if (const Status status = check_thread(*process_, get_thread()); !status) return forward_error(status);
+    Result<Bytes> content = retry_after_exec(*process_, [&] { return generate_content(range, queries); });
+    return check_thread(*process_, get_thread()).and_then([&] { return std::move(content); });
   }
 
   Status append_child_files(std::vector<EntryPointer>& files, Blocking blocking) override {
@@ -162,8 +183,6 @@ class ProcessFile : public ProcessEntry {
     };
     const Process& process = *process_;
     switch (type_.content) {
-      case Content::kCommandLine:
-        return read_command_line(process).map(select_text);
       case Content::kCommunication:
         return read_communication({process_, get_modules(), range}, queries);
       case Content::kControl:
@@ -177,18 +196,24 @@ class ProcessFile : public ProcessEntry {
       case Content::kProgress:
         return state_->progress.read_progress(process, state_->get_evidence_sources(), range, queries);
       case Content::kRegisters:
-        return read_registers(*state_->modules.get_target(process), process.get_pid(),
+        return read_registers(*state_->modules.get_target(process), get_thread().id,
                               queries.get_times().deadline)
             .map(select_text);
       case Content::kStacks:
         return read_stacks(make_stack_read(range), Blocking::kAllowed, queries);
       case Content::kStatus:
+        if (thread_) {
+          return read_thread_summary(process, *thread_, state_->node_name, state_->scanner, state_->cpu_usage)
+              .map(select_text);
+        }
         return read_status(process, state_->node_name, state_->scanner, state_->cpu_usage)
             .map([&](const std::string& text) {
               return select_text(text + state_->python_status.read_fields(process, get_modules()));
             });
+      case Content::kText:
+        return type_.read_text(process).map(select_text);
       case Content::kVariables:
-        return read_variables({process_, get_modules(), range}, queries);
+        return read_variables({process_, get_modules(), range, get_thread()}, queries);
       case Content::kWaits:
         return read_waits(process, state_->get_evidence_sources()).map(select_text);
     }
@@ -196,9 +221,15 @@ class ProcessFile : public ProcessEntry {
   }
 
   std::shared_ptr<ModuleCache> get_modules() const { return {state_, &state_->modules}; }
+  PinnedThread get_thread() const { return thread_.value_or(get_main_thread(*process_)); }
 
   StackRead make_stack_read(const ByteRange& range) const {
-    return {type_.stack_format, state_->modules.get_target(*process_), get_modules(), range};
+    StackRead read{type_.stack_format, state_->modules.get_target(*process_), get_modules(), range};
+    if (thread_) {
+      read.thread_id = thread_->id;
+      read.check_thread = [process = process_, thread = *thread_] { return check_thread(*process, thread); };
+    }
+    return read;
   }
 
   const FileType& type_;
@@ -218,6 +249,54 @@ class GlobalsDirectory : public ProcessEntry {
     return std::make_shared<ProcessFile>(*this, kGlobalType, name);
   }
   Result<Listing> list_children(Blocking /*blocking*/) override { return Listing(); }
+};
+
+class ThreadDirectory : public ProcessEntry {
+ public:
+  ThreadDirectory(const ProcessEntry& parent, const PinnedThread& thread) : ProcessEntry(parent) {
+    thread_ = thread;
+  }
+
+  uint64_t get_call_key(std::span<const std::string> relative_path) const override {
+    return make_call_key(fmt::to_string(fmt::join(relative_path, "/")));
+  }
+
+  Result<EntryPointer> find_child(std::string_view name, Blocking /*blocking*/) override {
+    const auto* type = std::ranges::find(kFileTypes, name, &FileType::name);
+    if (type == kFileTypes.end() || !type->describes_thread()) return make_not_found_error(name);
+    return std::make_shared<ProcessFile>(*this, *type);
+  }
+
+  Result<Listing> list_children(Blocking /*blocking*/) override {
+    Listing entries;
+    for (const FileType& type : kFileTypes) {
+      if (type.describes_thread()) entries.push_back({std::string(type.name), type.get_attributes()});
+    }
+    return entries;
+  }
+};
+
+// Has the threads that existed at its lookup.
+class ThreadsDirectory : public ProcessEntry {
+ public:
+  ThreadsDirectory(const ProcessEntry& parent, std::vector<PinnedThread> threads)
+      : ProcessEntry(parent), threads_(std::move(threads)) {}
+
+  Result<EntryPointer> find_child(std::string_view name, Blocking /*blocking*/) override {
+    const auto index = parse_numeric_name(name);
+    if (!index || *index >= threads_.size()) return make_not_found_error(name);
+    return std::make_shared<ThreadDirectory>(*this, threads_[*index]);
+  }
+
+  Result<Listing> list_children(Blocking /*blocking*/) override {
+    Listing entries;
+    for (const PinnedThread& thread : threads_)
+      entries.push_back({std::to_string(thread.index), kDirectoryAttributes});
+    return entries;
+  }
+
+ private:
+  const std::vector<PinnedThread> threads_;
 };
 
 class ProcessDirectory : public ProcessEntry {
@@ -242,13 +321,15 @@ class ProcessDirectory : public ProcessEntry {
   Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override {
     if (has_children_directory_ && name == kChildrenName) return open_children_directory(blocking);
     if (name == kGlobalsName) return std::make_shared<GlobalsDirectory>(*this);
+    if (name == kThreadsName) return open_threads_directory(blocking);
     const auto* type = std::ranges::find(kFileTypes, name, &FileType::name);
     if (type == kFileTypes.end()) return make_not_found_error(name);
     return std::make_shared<ProcessFile>(*this, *type);
   }
 
   Result<Listing> list_children(Blocking /*blocking*/) override {
-    Listing entries{{std::string(kGlobalsName), kDirectoryAttributes}};
+    Listing entries{{std::string(kGlobalsName), kDirectoryAttributes},
+                    {std::string(kThreadsName), kDirectoryAttributes}};
     if (has_children_directory_) entries.push_back({std::string(kChildrenName), kDirectoryAttributes});
     for (const FileType& type : kFileTypes)
       entries.push_back({std::string(type.name), type.get_attributes()});
@@ -257,6 +338,13 @@ class ProcessDirectory : public ProcessEntry {
   }
 
  private:
+  Result<EntryPointer> open_threads_directory(Blocking blocking) const {
+    if (blocking == Blocking::kForbidden) return make_would_block_error();
+    return pin_threads(*process_).map([this](std::vector<PinnedThread>&& threads) -> EntryPointer {
+      return std::make_shared<ThreadsDirectory>(*this, std::move(threads));
+    });
+  }
+
   Result<EntryPointer> open_children_directory(Blocking blocking) const {
     if (blocking == Blocking::kForbidden) return make_would_block_error();
     const auto descendants =

@@ -42,7 +42,9 @@ Result<ProcessStat> parse_process_stat(std::string_view text) {
                      .virtual_bytes = get_number(23),
                      .resident_pages = get_number(24),
                      .environment_address = get_number(50),
-                     .exit_code = get_number(52)};
+                     .exit_code = get_number(52),
+                     .major_fault_count = get_number(12),
+                     .last_cpu = get_number(39)};
 }
 
 Result<std::vector<std::pair<pid_t, uint64_t>>> list_id_entries(const char* path, int directory_descriptor) {

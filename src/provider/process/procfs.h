@@ -34,7 +34,9 @@ struct ProcessStat {
   uint64_t virtual_bytes = 0;
   uint64_t resident_pages = 0;
   uint64_t environment_address = 0;
-  uint64_t exit_code = 0;  // During a group stop, its signal.
+  uint64_t exit_code = 0;          // During a group stop, its signal.
+  uint64_t major_fault_count = 0;  // The part of `page_fault_count` that has needed I/O.
+  uint64_t last_cpu = 0;
 
   bool operator==(const ProcessStat&) const = default;
   // A process whose main thread has exited also has the state Z, but keeps its other threads.

@@ -74,22 +74,59 @@ Result<std::string> read_status(const Process& process, std::string_view node_na
   return text;
 }
 
-Result<std::string> read_command_line(const Process& process) {
-  Result<std::string> arguments;
+Result<std::string> read_thread_summary(const Process& process, const PinnedThread& thread,
+                                        std::string_view node_name, ProcessScanner& scanner,
+                                        CpuUsageTracker& cpu_usage) {
+  const auto status = read_untraced_status(process, thread.id);
+  const std::string fields = process.read_thread_file(thread.id, "status").value_or("");
+  const auto stat = read_thread_stat(process, thread);
+  if (!stat) return forward_error(stat);
+  if (!status) return forward_error(status);
+  std::string text;
+  const auto append_field = [&](std::string_view name, const auto& value) {
+    text += fmt::format("{}: {}\n", name, value);
+  };
+  if (const auto identity = scanner.find_rank(process)) {
+    append_field("job", identity->job_name);
+    append_field("rank", identity->rank);
+  }
+  append_field("node", node_name);
+  append_field("pid", process.get_pid());
+  append_field("thread", thread.index);
+  append_field("thread_id", thread.id);
+  append_field("name", escape_control_characters(stat->command));
+  append_field("state", read_state_name(process, *status).value_or("zombie"));
+  append_field("scheduler_state", status->state);
+  append_field("cpu_time_ms", stat->cpu_ticks * 1000 / sysconf(_SC_CLK_TCK));
+  // The complement differs from the key of the process, whose main thread this may be.
+  append_field("cpu_percent",
+               fmt::format("{:.1f}", cpu_usage.measure_percent(~make_process_key(thread.id, *stat), *stat)));
+  append_field("last_cpu", stat->last_cpu);
+  append_field("cpus", find_field(fields, "Cpus_allowed_list").value_or(""));
+  return text;
+}
+
+Result<std::string> read_startup_strings(const Process& process, const std::string& name) {
+  Result<std::string> strings;
   TimePoint exec_end_time = kNever;  // Since then, the process was not seen in execve.
   const bool is_decided = wait_until(kExecTimeout, [&] {
     const bool is_settled = Clock::now() - exec_end_time > kEmptyArgumentsDelay;
-    arguments = process.read_file("cmdline");
-    if (arguments == "") arguments = process.read_file(find_memory_directory(process) + "cmdline");
-    if (arguments != "") return true;
+    strings = process.read_file(name);
+    if (!strings || strings->empty()) strings = process.read_file(find_memory_directory(process) + name);
+    if (strings != "") return true;
     const auto stat = process.read_stat();
     if (!stat || stat->is_exiting) return true;
     exec_end_time = stat->environment_address == 0 ? kNever : std::min(exec_end_time, Clock::now());
     return is_settled && exec_end_time != kNever;
   });
   if (!is_decided) return make_error(EAGAIN, "the process is in execve, and has no arguments yet");
-  if (!arguments) return forward_error(arguments);
-  return escape_control_characters(fmt::format("{}", fmt::join(split_fields(*arguments, '\0'), " "))) + '\n';
+  return strings;
+}
+
+Result<std::string> read_command_line(const Process& process) {
+  return read_startup_strings(process, "cmdline").map([](const std::string& arguments) {
+    return escape_control_characters(fmt::format("{}", fmt::join(split_fields(arguments, '\0'), " "))) + '\n';
+  });
 }
 
 }  // namespace tgfs::process

@@ -49,13 +49,13 @@ class FrameVariableRead {
     const SnapshotHook hook = [this](const ThreadSnapshot& snapshot) {
       copy_.copy_stack(snapshot.registers[unwind::kStackPointer].value_or(0));
     };
-    auto threads = capture_threads(address_space_, ThreadSelection::kMain, hook,
-                                   {.thread_id = read_.process->get_pid(),
-                                    .keeps_registers = true,
-                                    .deadline = queries.get_times().deadline});
+    auto threads = capture_threads(
+        address_space_, ThreadSelection::kMain, hook,
+        {.thread_id = read_.thread.id, .keeps_registers = true, .deadline = queries.get_times().deadline});
     address_space_.set_file_rule_source(nullptr);
     missing_rules_ = rules.take_missing_addresses();
     if (miss_count_ == kMaxCaptureCount) copy_.freeze();
+    if (Status status = check_thread(*read_.process, read_.thread); !status) return status;
     return threads.map(
         [this](std::vector<CapturedThread>& captured) { thread_ = std::move(captured.front()); });
   }
@@ -126,7 +126,7 @@ Result<PythonProcess> examine_python_objects(const VariableRead& read, const Que
   if (!address_space) return forward_error(address_space);
   address_space->get_complete_layout();
   PythonCapture capture(*address_space);
-  return capture.read_objects(hook, queries.get_times().deadline).map([&] {
+  return capture.read_objects(hook, queries.get_times().deadline, read.thread.id).map([&] {
     return PythonProcess{
         capture.get_installation(),
         !python::is_interpreter_path(get_file_path({.path = read.process->read_link("exe")}))};

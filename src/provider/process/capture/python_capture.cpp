@@ -163,7 +163,8 @@ std::vector<pid_t> PythonCapture::find_threads(const std::vector<pid_t>& namespa
   return thread_ids;
 }
 
-Status PythonCapture::read_objects(const ObjectHook& hook, TimePoint deadline) {
+Status PythonCapture::read_objects(const ObjectHook& hook, TimePoint deadline,
+                                   std::optional<pid_t> thread_id) {
   const python::Interpreter* interpreter = find_interpreter();
   if (!interpreter) return {};
   RemoteMemory& memory = address_space_.get_memory();
@@ -174,7 +175,7 @@ Status PythonCapture::read_objects(const ObjectHook& hook, TimePoint deadline) {
   const auto read = [&] {
     bool is_consistent = false;
     thread_states_.reset();
-    record_frames(process_.get_pid(),
+    record_frames(thread_id.value_or(process_.get_pid()),
                   [&](pid_t /*thread_id*/, python::ObjectReader& reader, const python::Stack& stack) {
                     hook(reader, stack, python::find_main_interpreter(*interpreter, memory));
                     is_consistent = !reader.has_seen_partial_update();

@@ -14,7 +14,7 @@ class PythonCapture {
  public:
   // Runs during a thread's snapshot, to read more of its frames, such as their variables.
   using FramesHook = std::function<void(pid_t thread_id, python::ObjectReader&, const python::Stack&)>;
-  // Gets the main thread's frames, and the PyInterpreterState of the main interpreter.
+  // Gets one thread's frames, and the PyInterpreterState of the main interpreter.
   using ObjectHook =
       std::function<void(python::ObjectReader&, const python::Stack&, uint64_t interpreter_state)>;
 
@@ -43,8 +43,8 @@ class PythonCapture {
                                                       const SnapshotHook& snapshot_hook = {},
                                                       const CaptureOptions& options = {});
 
-  // No thread runs Python code during the last call of `hook`.
-  Status read_objects(const ObjectHook& hook, TimePoint deadline);
+  // No thread runs Python code during the last call of `hook`, which by default gets the main thread.
+  Status read_objects(const ObjectHook& hook, TimePoint deadline, std::optional<pid_t> thread_id = {});
 
   std::optional<python::Gil> read_gil();
   // Returns the ID that the thread has in the process's own PID namespace.

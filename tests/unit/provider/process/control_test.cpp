@@ -223,7 +223,8 @@ TEST_F(ControlTest, FailsPinnedEntryAfterExit) {
   Target target = start_target("sleep");
   const EntryPointer directory = open_path(target.get_path("")).value();
   target.kill_and_reap();
-  for (const char* name : {"cmdline", "registers", "stack", "status", "thread_stacks"}) {
+  for (const char* name : {"affinity", "cmdline", "descriptors", "environment", "limits", "memory",
+                           "registers", "stack", "status", "thread_stacks"}) {
     const auto content =
         directory->find_child(name, Blocking::kAllowed).value()->read({}, Blocking::kAllowed);
     ASSERT_FALSE(content) << name;

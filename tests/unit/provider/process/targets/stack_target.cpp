@@ -66,6 +66,25 @@ asm(".pushsection .text\nspin_in_assembly: " JUMP
   while (is_running != 0) pause();
 }
 
+[[gnu::noinline]] void wait_for_signal(int signal_number) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, signal_number);
+  sigwaitinfo(&signals, nullptr);
+}
+
+// Thread 1 exits at SIGUSR1, and thread 2 spins.
+[[gnu::noinline]] void run_two_threads() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGUSR1);
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  std::thread waiter(wait_for_signal, SIGUSR1);
+  pthread_setname_np(waiter.native_handle(), "waiter");
+  waiter.detach();
+  std::thread(spin_forever).join();
+}
+
 // Writes the number of SIGRTMIN signals at SIGRTMIN + 1.
 [[gnu::noinline]] void count_signals() {
   std::signal(SIGRTMIN, [](int) { signal_count = signal_count + 1; });
@@ -98,6 +117,7 @@ int main(int argument_count, char** arguments) {
   if (mode == "vfork") wait_in_vfork();
   if (mode == "count") count_signals();
   if (mode == "thread") std::thread(spin_forever).join();
+  if (mode == "two-threads") run_two_threads();
   if (mode == "exit-main-thread") {
     std::thread(spin_forever).detach();
     pthread_exit(nullptr);
