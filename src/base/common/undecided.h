@@ -6,13 +6,15 @@
 #include <string_view>
 #include <vector>
 
-#include "base/common/error.h"
+#include "base/common/codec.h"
 
 namespace tgfs {
 
 struct FoldedSet {
   uint64_t count = 0;
   std::string names;
+
+  TGFS_FIELDS(count, names)
 };
 
 // One cause in a result. `members` and `nodes` are folded names.
@@ -20,6 +22,8 @@ struct ErrorRecord {
   std::string members;  // Empty if the cause concerns no known member.
   std::string nodes;
   Error error;
+
+  TGFS_FIELDS(members, nodes, error)
 };
 
 // Returns "ERRNO: MEMBERS on NODES: MESSAGE", without control characters.
@@ -31,6 +35,7 @@ struct Undecided {
   std::vector<ErrorRecord> causes;
 
   bool empty() const { return missing_nodes.count == 0 && missing_members.count == 0 && causes.empty(); }
+  TGFS_FIELDS(missing_nodes, missing_members, causes)
 };
 
 // Returns one line that names everything in `undecided`.

@@ -33,9 +33,14 @@ class Listing {
     NameRun names;
     Attributes attributes;
     size_t end_index = 0;
+
+    TGFS_FIELDS(names, attributes, end_index)
   };
 
   std::vector<Run> runs_;
+
+ public:
+  TGFS_FIELDS(runs_, undecided)
 };
 
 }  // namespace tgfs

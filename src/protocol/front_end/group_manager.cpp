@@ -401,6 +401,7 @@ void GroupManager::close_group(GroupHandle handle) {
   first_reads_.discard_stored_read(handle);
   const auto entry = handles_.extract(handle);
   if (entry.empty()) return;
+  journal_->erase_record(JournalTable::kHandles, encode_value(handle));
   if (const uint64_t group = entry.mapped().files.file_group) coordinator_.remove_group(group);
   queues_.release_queue(entry.mapped().queue);
 }

@@ -3,6 +3,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
 #include "filter/factory.h"
 #include "protocol/front_end/group_service.h"
@@ -49,6 +50,10 @@ class GroupManager final : public GroupService {
   void read_group(GroupHandle handle, Callback<Report> on_done) override;
   void read_file(GroupHandle handle, const ByteRange& range, Callback<FileContent> on_done) override;
   void write_group(GroupHandle handle, WriteRequest request, Callback<Report> on_done) override;
+  Report render_unknown_report(GroupHandle handle) override;
+  uint32_t resume_lineage(std::shared_ptr<StateJournal> journal) override;
+  std::string save_group(GroupHandle handle) override;
+  Result<GroupHandle> restore_group(std::string_view bytes, const GroupOptions& options) override;
 
   void stop_idle_plugins() { filters_.stop_idle_plugins(coordinator_.get_time()); }
 
@@ -95,6 +100,8 @@ class GroupManager final : public GroupService {
                               const std::shared_ptr<Filter>& filter);
   void enqueue_read(GroupHandle id, const OpenHandle& handle, const ReadParameters& parameters,
                     Callback<Report> on_done);
+  void record_lineage();
+  void inherit_handles();
 
   Coordinator& coordinator_;
   FilterFactory filters_;
@@ -110,6 +117,9 @@ class GroupManager final : public GroupService {
   FirstReads first_reads_;
   std::map<GroupHandle, OpenHandle> handles_;
   GroupHandle next_handle_ = 1;
+  std::shared_ptr<StateJournal> journal_ = std::make_shared<StateJournal>();
+  std::set<GroupHandle> unclaimed_handles_;  // Of earlier front ends. They have no membership yet.
+  uint64_t recorded_daemon_count_ = UINT64_MAX;
 };
 
 }  // namespace tgfs

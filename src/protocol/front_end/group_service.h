@@ -11,6 +11,7 @@
 #include "base/common/daemon_info.h"
 #include "base/common/file_types.h"
 #include "base/common/job_survey.h"
+#include "base/common/state_journal.h"
 #include "base/common/stop_policy.h"
 #include "base/common/undecided.h"
 #include "base/selectors/path.h"
@@ -139,6 +140,18 @@ class GroupService {
   virtual void read_file(GroupHandle handle, const ByteRange& range, Callback<FileContent> on_done) = 0;
   // An error, such as a bad `ctl` command or an oversized write, means that nothing was sent.
   virtual void write_group(GroupHandle handle, WriteRequest request, Callback<Report> on_done) = 0;
+  // Returns the report of a write whose outcome is `unknown` for every member. Its operation number is 0.
+  virtual Report render_unknown_report(GroupHandle handle) = 0;
+
+  // A lineage is a series of front ends, each of which inherits the groups of its predecessor. This call
+  // precedes the front end's first event. It continues the lineage of `journal`, or else empties `journal`
+  // and starts one. Returns the lineage's ID.
+  virtual uint32_t resume_lineage(std::shared_ptr<StateJournal> journal) = 0;
+  // Returns a checkpoint, from which any later front end of the lineage can restore the handle, with its
+  // membership, its order of operations and its leases.
+  virtual std::string save_group(GroupHandle handle) = 0;
+  // Needs no round trip. Returns ESTALE if the nodes no longer keep the group.
+  virtual Result<GroupHandle> restore_group(std::string_view checkpoint, const GroupOptions& options) = 0;
 };
 
 // Administration of the session. Single-threaded, with callbacks as in GroupService.

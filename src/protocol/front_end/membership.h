@@ -27,6 +27,9 @@ struct Membership {
   std::vector<Share> shares;
   JobSurvey survey;
   bool is_contestable = false;  // See RankRecord.
+
+  // For GroupService::save_group, which encodes `table` and `shares` itself.
+  TGFS_FIELDS(nodes, selections, undecided, survey, is_contestable)
 };
 
 uint64_t count_storage_bytes(const Membership& membership);

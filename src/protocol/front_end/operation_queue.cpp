@@ -2,6 +2,13 @@
 
 namespace tgfs {
 
+void OperationQueues::inherit_queue(QueueId id, uint64_t group, LeaseOwner lease_owner) {
+  if (queues_.contains(id)) return retain_queue(id);
+  if (++queue_counts_[group] == 1) coordinator_.add_group(group);
+  queues_[id].group = group;
+  queues_[id].lease_owner = lease_owner;
+}
+
 OperationQueues::QueueId OperationQueues::create_queue(uint64_t group) {
   ++queue_counts_[group];
   queues_[next_id_].group = group;
@@ -10,6 +17,8 @@ OperationQueues::QueueId OperationQueues::create_queue(uint64_t group) {
 
 void OperationQueues::release_queue(QueueId id) {
   if (--queues_.at(id).reference_count > 0) return;
+  if (queues_.at(id).lease_owner != kNoLeaseOwner)
+    journal_->erase_record(JournalTable::kLeaseOwners, encode_value(id));
   const uint64_t group = queues_.extract(id).mapped().group;
   if (--queue_counts_.at(group) > 0) return;
   queue_counts_.erase(group);
@@ -22,6 +31,7 @@ void OperationQueues::set_lease_owners(QueueId id, ControlCommand::Kind command,
   if (owner == kNoLeaseOwner && command == ControlCommand::Kind::kStopFor) {
     owner = last_lease_owner_ =
         std::max<LeaseOwner>(last_lease_owner_ + 1, coordinator_.get_time().time_since_epoch().count());
+    journal_->put_record(JournalTable::kLeaseOwners, encode_value(id), encode_value(owner));
   }
   request.lease_owner = owner;
   request.open_lease_owners.clear();

@@ -8,6 +8,7 @@
 
 #include "base/common/control_command.h"
 #include "base/common/lease_set.h"
+#include "base/common/state_journal.h"
 #include "protocol/front_end/shared_trips.h"
 #include "protocol/overlay/coordinator.h"
 
@@ -23,6 +24,13 @@ class OperationQueues {
   OperationQueues(Coordinator& coordinator, const SharedTrips<Report>& shared_reads)
       : coordinator_(coordinator), shared_reads_(shared_reads) {}
 
+  // Records the owners of leases in `journal` from now on. `first_id` exceeds the IDs of earlier front ends.
+  void attach_journal(std::shared_ptr<StateJournal> journal, QueueId first_id) {
+    journal_ = std::move(journal);
+    next_id_ = first_id;
+  }
+  // Adds a reference to a queue of an earlier front end.
+  void inherit_queue(QueueId id, uint64_t group, LeaseOwner lease_owner);
   // The new queue has one reference.
   QueueId create_queue(uint64_t group);
   void retain_queue(QueueId id) { ++queues_.at(id).reference_count; }
@@ -67,6 +75,7 @@ class OperationQueues {
   std::map<uint64_t, size_t> queue_counts_;  // By group.
   QueueId next_id_ = 1;
   LeaseOwner last_lease_owner_ = kNoLeaseOwner;
+  std::shared_ptr<StateJournal> journal_ = std::make_shared<StateJournal>();
 };
 
 }  // namespace tgfs

@@ -227,10 +227,9 @@ TimePoint NodeServer::finish_event() {
 void NodeServer::reconcile_session() {
   const SessionState& session = get_session();
   queries_.set_session(session);
-  // Groups outlive an epoch, which a front end may raise while they are open. Each front end numbers its own.
-  const bool is_same_front_end =
-      std::exchange(group_front_end_id_, session.front_end_id) == session.front_end_id;
-  runner_.retain_groups(is_same_front_end ? session.open_groups : RangeSet());
+  // Groups outlive an epoch, which a front end may raise while they are open. Each lineage numbers its own.
+  const bool is_same_lineage = std::exchange(group_lineage_id_, session.lineage_id) == session.lineage_id;
+  runner_.retain_groups(is_same_lineage ? session.open_groups : RangeSet());
   // Invariant: an entry is erased only when its requests are refused, so no repeat finds the ledger empty.
   std::erase_if(ledger_, [&session](const auto& entry) {
     return !session.is_pending(entry.first.first, entry.first.second);

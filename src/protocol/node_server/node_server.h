@@ -54,7 +54,7 @@ class NodeServer final : public ChildDaemon, private NodeResultHandler {
 
   std::map<OperationId, LedgerEntry> ledger_;
   WriteRecord write_record_;
-  uint32_t group_front_end_id_ = 0;  // Of the front end that opened the groups of `runner_`.
+  uint32_t group_lineage_id_ = 0;  // Of the front ends that opened the groups of `runner_`.
   bool has_shut_down_ = false;
   CallScheduler scheduler_;
   QueryResolver resolver_;

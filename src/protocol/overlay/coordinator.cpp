@@ -47,6 +47,7 @@ Coordinator::Coordinator(Environment& environment, const Timing& timing, uint64_
       check_join_(std::move(check_join)),
       session_{.epoch = std::max(epoch, roster_.get_epoch() + 1),
                .front_end_id = roster_.get_front_end_id(),
+               .lineage_id = roster_.get_front_end_id(),
                .known_roster_version = roster_.get_known_version()},
       router_(environment, Role::kFrontEnd, timing, session_,
               [this](GatherId id, PartialResult result, const RangeSet& declined, bool is_last) {

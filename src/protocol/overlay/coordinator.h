@@ -82,6 +82,12 @@ class Coordinator final : public StateMachine {
   // Nodes keep a group's members from `add_group` to `remove_group`.
   void add_group(uint64_t group);
   void remove_group(uint64_t group);
+  // Lets `add_group` take the groups of the earlier front ends of `lineage_id`. Precedes the first event.
+  // Returns the first number that none of those front ends has used.
+  uint64_t continue_lineage(uint32_t lineage_id) {
+    session_.lineage_id = lineage_id;
+    return last_operation_number_ = restart_operation_number_;
+  }
   void begin_answer_generation() { end_operation(session_.answer_generation = begin_operation()); }
 
   Deadlines compute_deadlines(Duration timeout);

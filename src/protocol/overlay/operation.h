@@ -32,6 +32,8 @@ using RosterVersion = std::pair<uint64_t, uint64_t>;
 struct SessionState {
   uint64_t epoch = 0;
   uint32_t front_end_id = 0;  // Random. A front end with old or no saved state can start with a used epoch.
+  // The `front_end_id` of the first front end whose groups this one has inherited, or else its own.
+  uint32_t lineage_id = 0;
   uint64_t version = 0;
   RangeSet open_groups;  // A group's ID is the number of the operation that opened it.
   RangeSet pending_operations;
@@ -53,7 +55,7 @@ struct SessionState {
            (pending_operations.contains(number) || number == kUnorderedOperationNumber);
   }
 
-  TGFS_FIELDS(epoch, front_end_id, version, open_groups, pending_operations, answer_generation,
+  TGFS_FIELDS(epoch, front_end_id, lineage_id, version, open_groups, pending_operations, answer_generation,
               known_roster_version)
 };
 

@@ -19,7 +19,7 @@ bool has_name(const ModelProcess& process, const std::string& member) {
 // Returns whether the caller of `first` had its result, or had lost its front end, before `second` was
 // issued.
 bool has_ended_before(const Operation& first, const Operation& second) {
-  return first.return_step < second.issue_step || first.group->epoch < second.group->epoch;
+  return first.return_step < second.issue_step || first.epoch < second.epoch;
 }
 
 // Returns the operation after whose issue the members must have been sampled for `read`: itself, or the open.

@@ -161,6 +161,8 @@ std::unique_ptr<StateMachine> Cluster::create_state_machine(HostIndex host, Daem
     front_end_config.expected_nodes.push_back(get_node_name(node));
   auto front_end = create_front_end(environment, std::move(config), std::move(front_end_config)).value();
   front_end_ = front_end.get();
+  const uint32_t lineage_id = front_end_->get_group_service().resume_lineage(journal_);
+  if (std::exchange(lineage_id_, lineage_id) != lineage_id) first_epoch_of_lineage_ = epoch_;
   return front_end;
 }
 

@@ -66,6 +66,8 @@ class Cluster {
   FrontEnd& get_front_end() { return *front_end_; }
   // Counts the starts of the front end.
   uint64_t get_epoch() const { return epoch_; }
+  // The groups of this and later epochs can be restored.
+  uint64_t get_first_epoch_of_lineage() const { return first_epoch_of_lineage_; }
   uint64_t get_roster_save_count() const { return roster_save_count_; }
   const ClusterOptions& get_options() const { return options_; }
   Network& get_network() { return network_; }
@@ -99,6 +101,9 @@ class Cluster {
   uint64_t roster_save_count_ = 0;
   uint64_t saved_epoch_ = 0;
   uint64_t epoch_ = 0;
+  std::shared_ptr<StateJournal> journal_ = std::make_shared<MemoryJournal>();
+  uint32_t lineage_id_ = 0;
+  uint64_t first_epoch_of_lineage_ = 0;
   FrontEnd* front_end_ = nullptr;
   std::deque<DaemonProcess> processes_;
 };

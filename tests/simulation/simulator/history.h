@@ -39,6 +39,7 @@ struct Group {
   std::shared_ptr<Membership> membership;
   std::set<std::string> members;
   std::optional<GroupHandle> handle;  // Set while the group is open.
+  std::string checkpoint;
 };
 
 enum class OperationKind : uint8_t { kOpen, kRead, kWrite };
@@ -49,6 +50,7 @@ struct Operation {
   Group* group = nullptr;
   TimePoint issue_time;
   Step issue_step = 0;
+  uint64_t epoch = 0;  // Of the front end that got the call.
   TimePoint return_time = kNever;
   Step return_step = kNoStep;
   std::map<std::string, std::string> outcomes;  // By member: "ok", "failed", and so on.

@@ -19,6 +19,7 @@ void RandomClient::schedule_actions(TimePoint end_time, const std::function<void
 }
 
 void RandomClient::run_action() {
+  for (Group* group : groups_) recorder_.restore_group(*group);
   std::erase_if(groups_, [this](const Group* group) { return !recorder_.is_open(*group); });
   if (groups_.empty() || scheduler_.draw_percent(10)) {
     GroupSpec spec = draw_spec();

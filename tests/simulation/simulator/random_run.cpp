@@ -61,6 +61,7 @@ void check_recovery(Scheduler& scheduler, Cluster& cluster, Recorder& recorder) 
   recorder.open_group({});
   wait_for_operations();
   for (Group& group : history.groups) {
+    recorder.restore_group(group);
     if (!recorder.is_open(group)) continue;
     if (group.spec.file == "ctl") recorder.write_group(group);
     if (!group.spec.file.empty()) recorder.read_group(group);

@@ -73,9 +73,20 @@ void Recorder::close_group(Group& group) {
   get_service().close_group(std::exchange(group.handle, {}).value());
 }
 
+void Recorder::restore_group(Group& group) {
+  if (!group.handle || is_open(group)) return;
+  scheduler_.print_trace("restore a handle of open {}", group.membership->operations.front());
+  const auto handle = get_service().restore_group(
+      group.checkpoint, parse_path(format_relative_path(group.spec)).value().options);
+  scheduler_.check(handle || group.epoch < cluster_.get_first_epoch_of_lineage(),
+                   "promise 3: a group of the front end's lineage is lost");
+  group.handle = handle ? std::optional(*handle) : std::nullopt;
+  group.epoch = cluster_.get_epoch();
+}
+
 Operation& Recorder::record_issue(OperationKind kind, Group& group) {
-  history_.operations.push_back(
-      {history_.operations.size(), kind, &group, scheduler_.get_time(), scheduler_.take_step()});
+  history_.operations.push_back({history_.operations.size(), kind, &group, scheduler_.get_time(),
+                                 scheduler_.take_step(), cluster_.get_epoch()});
   Operation& operation = history_.operations.back();
   group.membership->operations.push_back(operation.index);
   constexpr std::array kKindNames{"open", "read", "write"};
@@ -113,6 +124,7 @@ Result<std::string> Recorder::record_handle(Group& group, const Result<GroupHand
     return forward_error(handle);
   }
   group.handle = *handle;
+  group.checkpoint = get_service().save_group(*handle);
   std::string members = get_service().format_members(*handle);
   scheduler_.print_trace("members: {}", members);
   return members;

@@ -16,10 +16,12 @@ class Recorder {
   Operation& read_group(Group& group);
   Operation& write_group(Group& group);
   void close_group(Group& group);
+  // Restores a group of an earlier front end, as a client does. Does nothing for any other group.
+  void restore_group(Group& group);
 
   bool is_open(const Group& group) const { return group.handle && group.epoch == cluster_.get_epoch(); }
   bool is_pending(const Operation& operation) const {
-    return !operation.has_returned() && operation.group->epoch == cluster_.get_epoch();
+    return !operation.has_returned() && operation.epoch == cluster_.get_epoch();
   }
   History& get_history() { return history_; }
 

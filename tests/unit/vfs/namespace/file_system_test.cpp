@@ -65,6 +65,10 @@ class FakeGroupService final : public GroupService {
       on_done(Report{writes.size(), member_error, Chunks{report}, undecided, member_error ? 0U : 1U});
     });
   }
+  Report render_unknown_report(GroupHandle) override { return {.content = Chunks{make_bytes("unknown")}}; }
+  uint32_t resume_lineage(std::shared_ptr<StateJournal>) override { return 1; }
+  std::string save_group(GroupHandle) override { return "group"; }
+  Result<GroupHandle> restore_group(std::string_view, const GroupOptions&) override { return add_handle(); }
 
   std::shared_ptr<MemoryBudget> budget = std::make_shared<MemoryBudget>("the test", kBudgetBytes);
   std::set<GroupHandle> open_handles;

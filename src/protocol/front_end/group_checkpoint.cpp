@@ -1,0 +1,182 @@
+// The calls of GroupManager that let a group outlast its front end. The nodes keep the members, and the
+// client keeps a checkpoint of all that the front end knows about them.
+#include <set>
+
+#include "protocol/front_end/group_manager.h"
+#include "protocol/front_end/report.h"
+
+namespace tgfs {
+namespace {
+
+// An idle library client restores its groups only at its next call.
+constexpr Duration kInheritanceDuration = std::chrono::hours(1);
+
+struct LineageRecord {
+  uint32_t lineage_id = 0;
+  uint64_t roster_id = 0;
+  uint64_t daemon_count = 0;  // No checkpoint has a NodeId from this one on.
+
+  TGFS_FIELDS(lineage_id, roster_id, daemon_count)
+};
+
+// What the nodes must keep for a handle.
+struct HandleRecord {
+  OperationQueues::QueueId queue = 0;
+  MemberFiles files;
+
+  TGFS_FIELDS(queue, files)
+};
+
+// The member counts of consecutive nodes, as pairs of a count and its number of repetitions.
+using MemberCounts = std::vector<std::pair<uint32_t, uint32_t>>;
+
+struct SavedShare {
+  uint64_t reached_count = 0;
+  uint64_t missing_count = 0;
+  std::string unit;
+
+  TGFS_FIELDS(reached_count, missing_count, unit)
+};
+
+struct GroupCheckpoint {
+  uint32_t lineage_id = 0;
+  GroupHandle handle = 0;
+  std::string path;
+  bool is_control = false;
+  MemberCounts member_counts;
+  std::vector<NameRun> names;
+  std::vector<SavedShare> shares;
+  Membership membership;  // Without its table and shares.
+
+  TGFS_FIELDS(lineage_id, handle, path, is_control, member_counts, names, shares, membership)
+};
+
+MemberCounts count_members(const std::vector<uint32_t>& offsets) {
+  MemberCounts counts;
+  for (size_t node = 0; node + 1 < offsets.size(); ++node) {
+    const uint32_t count = offsets[node + 1] - offsets[node];
+    if (counts.empty() || counts.back().first != count) counts.emplace_back(count, 0);
+    ++counts.back().second;
+  }
+  return counts;
+}
+
+Result<Membership> build_membership(GroupCheckpoint checkpoint, size_t daemon_count) {
+  static std::set<std::string> units;  // Share::unit does not own its text.
+  Membership& membership = checkpoint.membership;
+  std::vector<uint32_t>& offsets = membership.table.offsets;
+  for (const auto& [member_count, node_count] : checkpoint.member_counts) {
+    for (uint32_t index = 0; index < node_count && offsets.size() <= daemon_count; ++index)
+      offsets.push_back(offsets.back() + member_count);
+  }
+  membership.table.names = NameTable(std::move(checkpoint.names));
+  for (const SavedShare& share : checkpoint.shares)
+    membership.shares.push_back({share.reached_count, share.missing_count, *units.insert(share.unit).first});
+  if (membership.table.names.size() != offsets.back() ||
+      !RangeSet::from_range(0, offsets.size() - 1).includes(membership.nodes))
+    return make_error(ESTALE, "the group has members on nodes that the roster lacks; open it again");
+  return std::move(membership);
+}
+
+}  // namespace
+
+uint32_t GroupManager::resume_lineage(std::shared_ptr<StateJournal> journal) {
+  journal_ = std::move(journal);
+  const Roster& roster = coordinator_.get_roster();
+  const auto record = decode_value<LineageRecord>(journal_->load_records(JournalTable::kLineage)[""]);
+  // Invariant: a NodeId of a checkpoint names the same daemon here. A lost or older roster reuses them.
+  if (record && record->roster_id == roster.get_session_id() &&
+      record->daemon_count <= roster.get_entries().size()) {
+    next_handle_ = coordinator_.continue_lineage(record->lineage_id);
+    inherit_handles();
+  } else {
+    journal_->clear_records();
+  }
+  queues_.attach_journal(journal_, next_handle_);
+  record_lineage();
+  return coordinator_.get_session().lineage_id;
+}
+
+void GroupManager::inherit_handles() {
+  StateJournal::Records owners = journal_->load_records(JournalTable::kLeaseOwners);
+  for (const auto& [key, value] : journal_->load_records(JournalTable::kHandles)) {
+    const GroupHandle id = decode_value<GroupHandle>(key).value();
+    const auto [queue, files] = decode_value<HandleRecord>(value).value();
+    queues_.inherit_queue(queue, files.group,
+                          decode_value<LeaseOwner>(owners[encode_value(queue)]).value_or(kNoLeaseOwner));
+    if (files.file_group != 0) coordinator_.add_group(files.file_group);
+    handles_[id] = {.files = files, .queue = queue, .has_abandoned_reads = std::make_shared<bool>(false)};
+    unclaimed_handles_.insert(id);
+  }
+  coordinator_.start_timer(coordinator_.get_time() + kInheritanceDuration, [this] {
+    for (const GroupHandle id : std::exchange(unclaimed_handles_, {})) close_group(id);
+  });
+}
+
+void GroupManager::record_lineage() {
+  const Roster& roster = coordinator_.get_roster();
+  if (std::exchange(recorded_daemon_count_, roster.get_entries().size()) == roster.get_entries().size())
+    return;
+  journal_->put_record(JournalTable::kLineage, "",
+                       encode_value(LineageRecord{coordinator_.get_session().lineage_id,
+                                                  roster.get_session_id(), recorded_daemon_count_}));
+}
+
+std::string GroupManager::save_group(GroupHandle handle) {
+  record_lineage();
+  const OpenHandle& group = handles_.at(handle);
+  const Membership& membership = *group.membership;
+  const NameTable& names = membership.table.names;
+  std::vector<SavedShare> shares;
+  for (const Share& share : membership.shares)
+    shares.push_back({share.reached_count, share.missing_count, std::string(share.unit)});
+  journal_->put_record(JournalTable::kHandles, encode_value(handle),
+                       encode_value(HandleRecord{group.queue, group.files}));
+  std::string checkpoint;  // As GroupCheckpoint, without a copy of the membership.
+  ByteWriter(checkpoint)
+      .write(coordinator_.get_session().lineage_id, handle, format_components(group.path), group.is_control,
+             count_members(membership.table.offsets),
+             names.select_runs(RangeSet::from_range(0, names.size())), shares, membership);
+  return checkpoint;
+}
+
+Result<GroupHandle> GroupManager::restore_group(std::string_view bytes, const GroupOptions& options) {
+  Result<GroupCheckpoint> checkpoint = decode_value<GroupCheckpoint>(bytes);
+  Result<Path> path = checkpoint ? parse_path(checkpoint->path) : forward_error(checkpoint);
+  if (!path) return forward_error(path);
+  path->options = options;
+  const GroupHandle id = checkpoint->handle;
+  if (checkpoint->lineage_id != coordinator_.get_session().lineage_id || unclaimed_handles_.erase(id) == 0)
+    return make_error(ESTALE,
+                      "the nodes have released the group since its front end was lost; open it again");
+  OpenHandle& handle = handles_.at(id);
+  handle.path = std::move(*path);
+  handle.is_control = checkpoint->is_control;
+  handle.open_deadline = coordinator_.get_time() + options.timeout;
+  auto membership = build_membership(std::move(*checkpoint), coordinator_.get_roster().get_entries().size());
+  if (!membership) {
+    close_group(id);
+    return forward_error(membership);
+  }
+  // The predecessor's budget had room for the group, which a refusal would lose.
+  handle.own_memory = std::make_shared<MemoryReservation>(resources_.budget);
+  handle.own_memory->force_size(count_storage_bytes(*membership));
+  handle.memory = handle.own_memory;
+  handle.membership = std::make_shared<const Membership>(std::move(*membership));
+  return id;
+}
+
+Report GroupManager::render_unknown_report(GroupHandle handle) {
+  const OpenHandle& group = handles_.at(handle);
+  const RangeSet& nodes = group.membership->nodes;
+  const Error cause{ECONNRESET, "the front end was lost, or did not respond before the deadline"};
+  const Coverage coverage{.covered = nodes,
+                          .failures = {{.outcome = Outcome::kUnknown, .error = cause, .nodes = nodes}}};
+  const GroupOptions& options = group.path.options;
+  return render_write_report(
+      /*operation=*/0,
+      Accounting(*group.membership, coordinator_.get_roster(), coverage, options.timeout, /*is_write=*/true),
+      options.format);
+}
+
+}  // namespace tgfs
