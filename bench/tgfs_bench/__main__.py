@@ -7,6 +7,7 @@ import sys
 from pathlib import Path
 
 from tgfs_bench import (
+    bridged_hosts,
     cluster_options,
     contents,
     diagnosis,
@@ -16,6 +17,7 @@ from tgfs_bench import (
     interfaces,
     interference,
     main_job,
+    network_faults,
     resources,
 )
 
@@ -51,6 +53,10 @@ def parse_arguments() -> argparse.Namespace:
     descriptions["workload"] = "Print the workload that the options describe."
     for name, description in descriptions.items():
         cluster_options.add_options(subparsers.add_parser(name, help=description, description=description))
+    description = network_faults.measure_network_faults.__doc__
+    network_parser = subparsers.add_parser("network", help=description, description=description)
+    cluster_options.add_options(network_parser)
+    network_faults.add_options(network_parser)
     plot_parser = subparsers.add_parser("plot", help="Plot the output of `main` against the node count.")
     plot_parser.add_argument("input", type=Path, help="the saved output of `main`")
     plot_parser.add_argument("output", type=Path, help="the image to write, such as latency.svg")
@@ -59,6 +65,10 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("--session and --mount must be given together")
     if vars(arguments).get("session") and arguments.benchmark not in MULTI_MACHINE_BENCHMARKS:
         parser.error(f"--session works only with {', '.join(MULTI_MACHINE_BENCHMARKS)}")
+    if arguments.benchmark == "network" and (
+        len(arguments.nodes) > 1 or arguments.fan_out or arguments.up_arguments
+    ):
+        parser.error("`network` takes one value of --nodes, and neither --fan-out nor --up-arguments")
     return arguments
 
 
@@ -67,14 +77,19 @@ def run_benchmark(arguments: argparse.Namespace, node_count: int) -> None:
     figures = {"nodes": workload["node_count"], "ranks": workload["jobs"][0]["rank_count"]}
     if arguments.floor:
         figures["floor"] = main_job.measure_floor(arguments, workload)
-    with cluster_options.start_cluster(arguments, workload) as client:
-        figures |= BENCHMARKS[arguments.benchmark](client, arguments)
+    if arguments.benchmark == "network":
+        figures |= network_faults.measure_network_faults(arguments, workload)
+    else:
+        with cluster_options.start_cluster(arguments, workload) as client:
+            figures |= BENCHMARKS[arguments.benchmark](client, arguments)
     print(json.dumps(figures), flush=True)
 
 
 def main() -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))  # Unwinds, and so ends the cluster.
     arguments = parse_arguments()
+    if arguments.benchmark == "network":
+        bridged_hosts.enter_namespaces()
     if arguments.benchmark == "workload":
         print(json.dumps(cluster_options.load_workload(arguments, arguments.nodes[0])))
     elif arguments.benchmark == "plot":
