@@ -1,1 +1,1 @@
-tgfs_add_module(overlay tgfs_filter)
+tgfs_add_module(overlay tgfs_entry tgfs_filter)

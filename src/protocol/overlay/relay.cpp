@@ -14,6 +14,7 @@ static_assert(kMaxBufferedBytes * 2 < kMaxMessageBytes);
 constexpr Duration kBatchDelay = std::chrono::milliseconds(5);
 // A relay does not hold its results for this fraction of its targets: its crash would lose them all.
 constexpr uint64_t kEarlyFlushDivisor = 16;
+constexpr size_t kMaxPreviousRouteCount = 4;
 
 }  // namespace
 
@@ -29,11 +30,18 @@ Relay::Relay(Environment& environment, DaemonConfig config)
 
 RoutePointer Relay::resolve_route(LinkId link, const std::optional<RouteReference>& reference,
                                   RoutePointer& route) {
-  if (reference && !reference->encoded.empty())
+  std::vector<RoutePointer>& previous_routes = parents_[link].previous_routes;
+  if (reference && !reference->encoded.empty()) {
+    if (route) previous_routes.insert(previous_routes.begin(), route);
+    if (previous_routes.size() > kMaxPreviousRouteCount) previous_routes.pop_back();
     route = decode_route(reference->encoded, route.get()).value_or(nullptr);
+  }
   // Invariant: a request is routed with the route that its parent used. A lost or reordered message can leave
   // another one here, which may name other incarnations of the nodes.
   if (reference && route && route->digest == reference->digest) return route;
+  for (const RoutePointer& previous_route : previous_routes) {
+    if (reference && previous_route->digest == reference->digest) return previous_route;
+  }
   reject_link(link, {EPROTO, "unknown route"});
   return nullptr;
 }

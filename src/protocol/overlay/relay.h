@@ -20,7 +20,8 @@ class Relay final : public ChildDaemon {
  private:
   // A relay has several parents while it, or its planned parent, is bypassed.
   struct Parent {
-    RoutePointer route;  // The last one received on the link.
+    RoutePointer route;                         // The last one received on the link.
+    std::vector<RoutePointer> previous_routes;  // A new route can overtake a bulk request. Newest first.
     bool is_monitoring = false;
   };
 

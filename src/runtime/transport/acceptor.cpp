@@ -70,8 +70,10 @@ class LoopAcceptor final : public Acceptor {
 
   void finish_handshake(uint64_t number, Result<TlsStream> stream) {
     anonymous_.erase(number);
-    verified_.erase(number);
+    const bool is_verified = verified_.erase(number) != 0;
     if (stream) return on_accept_(std::move(*stream));
+    // A Connector closes the slower of its two connections.
+    if (is_verified && stream.error().code == ECONNRESET) return;
     if (stream.error().code != ECANCELED) log_event("refused a connection: {}", stream.error().message);
   }
 

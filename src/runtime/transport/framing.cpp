@@ -11,10 +11,21 @@
 namespace tgfs {
 namespace {
 
+constexpr int kSizeBitCount = 30;
+static_assert(kMaxMessageBytes >> kSizeBitCount == 0);
+
+uint32_t decode_header(std::string_view frame) {
+  uint32_t header = 0;
+  std::memcpy(&header, frame.data(), kFrameHeaderBytes);
+  return le32toh(header);
+}
+
 size_t decode_frame_size(std::string_view frame) {
-  uint32_t message_size = 0;
-  std::memcpy(&message_size, frame.data(), kFrameHeaderBytes);
-  return kFrameHeaderBytes + le32toh(message_size);
+  return kFrameHeaderBytes + decode_header(frame) % (1U << kSizeBitCount);
+}
+
+FrameType decode_frame_type(std::string_view frame) {
+  return static_cast<FrameType>(decode_header(frame) >> kSizeBitCount);
 }
 
 }  // namespace
@@ -24,8 +35,9 @@ Status check_message_size(size_t size) {
   return make_error(EMSGSIZE, "a message of {} bytes exceeds the limit of {}", size, kMaxMessageBytes);
 }
 
-std::array<char, kFrameHeaderBytes> encode_frame_header(size_t message_size) {
-  return std::bit_cast<std::array<char, kFrameHeaderBytes>>(htole32(message_size));
+std::array<char, kFrameHeaderBytes> encode_frame_header(size_t message_size, FrameType type) {
+  return std::bit_cast<std::array<char, kFrameHeaderBytes>>(
+      htole32(message_size | static_cast<uint32_t>(type) << kSizeBitCount));
 }
 
 Result<std::optional<std::string_view>> FrameDecoder::decode_message(std::string_view& input) {
@@ -38,6 +50,7 @@ Result<std::optional<std::string_view>> FrameDecoder::decode_message(std::string
   if (buffer_.empty() && input.size() >= kFrameHeaderBytes && input.size() >= decode_frame_size(input)) {
     const std::string_view frame = input.substr(0, decode_frame_size(input));
     input.remove_prefix(frame.size());
+    frame_type_ = decode_frame_type(frame);
     return frame.substr(kFrameHeaderBytes);
   }
   if (!fill_buffer(input, kFrameHeaderBytes)) return std::nullopt;
@@ -49,6 +62,7 @@ Result<std::optional<std::string_view>> FrameDecoder::decode_message(std::string
                                            : fill_buffer(input, frame_size)))
     return std::nullopt;
   is_buffer_consumed_ = true;
+  frame_type_ = decode_frame_type(buffer_);
   return std::string_view(buffer_).substr(kFrameHeaderBytes);
 }
 

@@ -9,42 +9,90 @@
 #include "runtime/transport/unsent_bytes.h"
 
 namespace tgfs {
+namespace {
+
+// Bounds how long the bulk messages of all links keep the event loop from other work.
+constexpr int kMaxChunksPerEvent = 2;
+
+}  // namespace
 
 Link::Link(LinkId id, EventLoop& loop, const LinkConfig& config, LinkObserver& observer)
     : id_(id), loop_(loop), config_(config), observer_(observer) {}
 
+void Link::set_addresses(std::string address, std::string own_datagram_address) {
+  datagram_address_ = address_ = std::move(address);
+  const auto header = encode_frame_header(own_datagram_address.size(), FrameType::kDatagramAddress);
+  announcement_ = std::move(own_datagram_address.insert(0, header.data(), header.size()));
+}
+
 void Link::attach_stream(TlsStream stream) {
-  if (!is_open_) return;
   stream_ = std::move(stream);
+  repair_.emplace(stream_->get_socket(), stream_->get_peer_id());
   round_trip_time_ = get_tcp_status(stream_->get_descriptor()).round_trip_time;
+  if (!is_open_) return;
   watch_ = loop_.watch_descriptor(stream_->get_descriptor(), [this](bool is_readable, bool is_writable) {
     handle_readiness(is_readable, is_writable);
   });
   flush_queue();
 }
 
-void Link::send_message(std::string_view message) {
-  if (!is_open_ || is_finishing_output_) return;
-  if (const Status status = check_message_size(message.size()); !status)
-    return schedule_failure(status.error());
-  if (message.size() > kMaxSmallMessageBytes) {
-    const auto replacement = replace_refused_message(config_.replace_message, message, message.size());
-    if (replacement) return send_message(*replacement);
+bool Link::admit_message(std::string_view message) {
+  if (!is_open_ || is_finishing_output_) return false;
+  if (message.size() <= kMaxSmallMessageBytes) return true;
+  if (const Status status = check_message_size(message.size()); !status) {
+    schedule_failure(status.error());
+    return false;
   }
+  const auto replacement = replace_refused_message(config_.replace_message, message, message.size());
+  if (replacement) send_message(*replacement);
+  return !replacement;
+}
+
+void Link::send_message(std::string_view message) {
+  if (admit_message(message)) send_frame(FrameType::kMessage, message);
+}
+
+void Link::send_bulk_message(std::string_view message) {
+  if (!admit_message(message)) return;
+  const auto header = encode_frame_header(message.size());
+  queue_bytes(bulk_queue_, {header.data(), header.size()});
+  queue_bytes(bulk_queue_, message);
+}
+
+// A chunk fills one record.
+void Link::send_bulk_chunk() {
+  constexpr size_t kMaxChunkBytes = kMaxPlaintextBytes - kFrameHeaderBytes;
+  std::string chunk;
+  chunk.reserve(kMaxChunkBytes);
+  while (!bulk_queue_.empty() && chunk.size() < kMaxChunkBytes) {
+    std::string_view& data = bulk_queue_.front().view;
+    const std::string_view part = data.substr(0, kMaxChunkBytes - chunk.size());
+    chunk += part;
+    data.remove_prefix(part.size());
+    if (data.empty()) bulk_queue_.pop_front();
+  }
+  queued_byte_count_ -= chunk.size();
+  send_frame(FrameType::kBulkChunk, chunk);
+  has_flushed_bytes_ |= send_queue_.empty();
+}
+
+void Link::send_frame(FrameType type, std::string_view message) {
   // The header shares a record with the start of the message. A larger buffer on the stack would move
   // libssl's frames to cold pages.
-  absl::FixedArray<char, 1024> record(std::min(kFrameHeaderBytes + message.size(), kMaxPlaintextBytes));
-  std::copy_n(encode_frame_header(message.size()).begin(), kFrameHeaderBytes, record.begin());
-  const size_t copied_size =
-      message.copy(record.data() + kFrameHeaderBytes, record.size() - kFrameHeaderBytes);
-  send_bytes({record.data(), kFrameHeaderBytes + copied_size});
+  absl::FixedArray<char, 1024> record(
+      std::min(announcement_.size() + kFrameHeaderBytes + message.size(), kMaxPlaintextBytes));
+  char* end = std::ranges::copy(announcement_, record.begin()).out;
+  announcement_.clear();
+  end = std::ranges::copy(encode_frame_header(message.size(), type), end).out;
+  const size_t copied_size = message.copy(end, record.end() - end);
+  send_bytes({record.data(), record.size()});
   send_bytes(message.substr(copied_size));
 }
 
 void Link::finish_output() {
   is_finishing_output_ = true;
   if (is_open_ && stream_) flush_queue();
-  if (!stream_ && send_queue_.empty()) schedule_failure({ECANCELED, "the link was never used"});
+  if (!stream_ && !has_queued_bytes()) schedule_failure({ECANCELED, "the link was never used"});
 }
 
 void Link::schedule_failure(Error error) {
@@ -78,15 +126,27 @@ void Link::receive_messages() {
   thread_local const auto buffer = std::make_unique_for_overwrite<TlsStream::ReadBuffer>();
   const auto input = stream_->read(*buffer);
   if (!input) return report_failure(input.error());
-  deliver_messages(*input);
+  deliver_messages(decoder_, *input);
+  if (is_open_ && (stream_->has_partial_record() || has_partial_message()))
+    observer_.handle_partial_message(id_);
 }
 
-void Link::deliver_messages(std::string_view input) {
+void Link::deliver_messages(FrameDecoder& decoder, std::string_view input) {
   while (is_open_) {
-    const auto message = decoder_.decode_message(input);
+    const auto message = decoder.decode_message(input);
     if (!message) return report_failure(message.error());
     if (!message->has_value()) return;
-    observer_.handle_message(id_, **message);
+    const FrameType type = decoder.get_frame_type();
+    if (type == FrameType::kMessage) {
+      observer_.handle_message(id_, **message);
+    } else if (type == FrameType::kDatagramAddress) {
+      datagram_address_ = **message;
+    } else if (type == FrameType::kBulkChunk && &decoder == &decoder_) {
+      if (!bulk_decoder_) bulk_decoder_ = std::make_unique<FrameDecoder>(config_.replace_message);
+      deliver_messages(*bulk_decoder_, **message);
+    } else {
+      report_failure({EPROTO, fmt::format("unexpected frame of type {}", static_cast<int>(type))});
+    }
   }
 }
 
@@ -105,8 +165,12 @@ std::string_view Link::write_bytes(std::string_view data) {
 
 void Link::send_bytes(std::string_view data) {
   if (stream_ && send_queue_.empty()) data = write_bytes(data);
+  queue_bytes(send_queue_, data);
+}
+
+void Link::queue_bytes(std::list<Bytes>& queue, std::string_view data) {
   if (data.empty()) return;
-  append_unsent_bytes(send_queue_, data);
+  append_unsent_bytes(queue, data, /*is_bulk=*/&queue == &bulk_queue_);
   queued_byte_count_ += data.size();
   if (stream_) watch_->set_interest(true, true);
   if (!stall_timer_) start_stall_timer();
@@ -134,8 +198,68 @@ void Link::flush_queue() {
     if (!data.empty()) break;
     send_queue_.pop_front();
   }
-  watch_->set_interest(true, !send_queue_.empty());
-  if (is_finishing_output_ && send_queue_.empty()) shutdown(stream_->get_descriptor(), SHUT_WR);
+  for (int count = 0; count < kMaxChunksPerEvent && send_queue_.empty() && !bulk_queue_.empty(); ++count)
+    send_bulk_chunk();
+  watch_->set_interest(true, has_queued_bytes());
+  if (is_finishing_output_ && !has_queued_bytes()) shutdown(stream_->get_descriptor(), SHUT_WR);
+}
+
+std::optional<SocketAddress> Link::find_datagram_address() const {
+  const Result<SocketAddress> announced = SocketAddress::parse(datagram_address_);
+  if (!announced) return std::nullopt;
+  std::optional<SocketAddress> address =
+      announced->is_wildcard() ? get_peer_address(get_descriptor()) : *announced;
+  if (address) address->set_port(announced->get_port());
+  return address;
+}
+
+Datagram Link::make_probe() {
+  get_host_silence();  // Notes the time of the output, before TCP retransmits it.
+  return repair_->make_probe();
+}
+
+bool Link::lacks_data(const Datagram& datagram) {
+  const auto is_lacking = [&] {
+    return is_open_ && !datagram.data.empty() &&
+           datagram.data_offset + datagram.data.size() > stream_->get_socket().get_receive_offset();
+  };
+  if (is_lacking()) receive_messages();
+  return is_lacking();
+}
+
+std::vector<Datagram> Link::handle_datagram(const Datagram& datagram) {
+  datagram_time_ = Clock::now();
+  StreamSocket& socket = stream_->get_socket();
+  socket.insert_input(datagram.data_offset, datagram.data);
+  while (is_open_ && socket.has_inserted_input()) receive_messages();
+  if (is_open_ && get_tcp_status(get_descriptor()).consecutive_timeout_count >= config_.max_timeout_count)
+    report_failure({ECONNRESET, "the connection is stalled, although its host answers"});
+  return is_open_ ? repair_->handle_datagram(datagram) : std::vector<Datagram>();
+}
+
+bool Link::is_synchronized(const Datagram& datagram) const {
+  const StreamSocket& socket = stream_->get_socket();
+  return is_open_ && datagram.available_offset && datagram.available_offset <= socket.get_receive_offset() &&
+         !stream_->has_partial_record() && !has_partial_message() &&
+         datagram.receive_offset == socket.get_send_offset();
+}
+
+Duration Link::get_host_silence() {
+  const TcpStatus status = get_tcp_status(get_descriptor());
+  const uint64_t send_offset = stream_->get_socket().get_send_offset();
+  const uint64_t acknowledged_offset = repair_->get_acknowledged_offset();
+  if (!status.has_packets_in_flight || acknowledged_offset == send_offset) return {};
+  const TimePoint now = Clock::now();
+  if (acknowledged_offset >= unacknowledged_offset_) {
+    unacknowledged_offset_ = send_offset;
+    unacknowledged_time_ = now - status.send_idle_time;
+  }
+  return std::min(now - std::max(unacknowledged_time_, datagram_time_), status.acknowledgment_idle_time);
+}
+
+bool Link::is_served_by_datagrams(Duration duration) const {
+  return Clock::now() - datagram_time_ < duration ||
+         repair_->get_acknowledged_offset() == stream_->get_socket().get_send_offset();
 }
 
 }  // namespace tgfs

@@ -12,6 +12,8 @@ namespace {
 // Keepalive only releases the links of vanished hosts. The overlay's heartbeats detect failures.
 constexpr int kKeepaliveIdleSeconds = 120;
 constexpr int kDeferAcceptSeconds = 30;
+// A message can overtake only the bulk bytes that the kernel does not have yet.
+constexpr int kMaxUnsentBytes = 64 << 10;
 constexpr size_t kPortAttemptCount = 64;
 // The timeout doubles with each failure, so it is about as long as all earlier ones together.
 constexpr Duration kMaxRetransmissionTimeout = std::chrono::seconds(10);
@@ -28,6 +30,7 @@ Result<FileDescriptor> create_socket(const SocketAddress& address) {
       socket(address.get_native()->sa_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!result) return make_system_error("cannot create a socket");
   set_option(result, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(result, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxUnsentBytes);
   // Without it, four losses of one message delay it for 3 s, which makes its sender suspect.
   set_option(result, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
   set_option(result, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
@@ -90,9 +93,11 @@ TcpStatus get_tcp_status(int socket) {
           .is_awaiting_host = info.tcpi_state == TCP_SYN_SENT || info.tcpi_retransmits > 0,
           .is_stalled = info.tcpi_retransmits > 0 &&
                         std::chrono::microseconds(info.tcpi_rto) > kMaxRetransmissionTimeout,
+          .has_packets_in_flight = info.tcpi_unacked > 0 || info.tcpi_probes > 1,
           .is_sending =
               info.tcpi_unacked > 0 || std::chrono::milliseconds(info.tcpi_last_data_sent) < kMaxPacingDelay,
           .round_trip_time = std::chrono::microseconds(info.tcpi_rtt),
+          .send_idle_time = std::chrono::milliseconds(info.tcpi_last_data_sent),
           .receive_idle_time = std::chrono::milliseconds(info.tcpi_last_data_recv),
           .acknowledgment_idle_time = std::chrono::milliseconds(info.tcpi_last_ack_recv),
           .consecutive_timeout_count = info.tcpi_retransmits};
@@ -115,6 +120,14 @@ SocketAddress get_local_address(int socket) {
   auto* address = reinterpret_cast<sockaddr*>(&storage);
   getsockname(socket, address, &size);
   return SocketAddress::from_native(address).value();
+}
+
+std::optional<SocketAddress> get_peer_address(int socket) {
+  sockaddr_storage storage{};
+  socklen_t size = sizeof storage;
+  auto* address = reinterpret_cast<sockaddr*>(&storage);
+  getpeername(socket, address, &size);
+  return SocketAddress::from_native(address);
 }
 
 }  // namespace tgfs

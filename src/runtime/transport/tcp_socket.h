@@ -21,13 +21,17 @@ Result<FileDescriptor> create_listening_socket(const SocketAddress& address);
 Result<FileDescriptor> start_connection(const SocketAddress& destination, const SocketAddress& own_address);
 
 SocketAddress get_local_address(int socket);
+// Returns nothing after a reset.
+std::optional<SocketAddress> get_peer_address(int socket);
 
 struct TcpStatus {
   bool is_established = false;
-  bool is_awaiting_host = false;  // For the answer to its SYN, or retransmitting after a timeout.
-  bool is_stalled = false;        // Retransmissions have failed for about 10 s.
+  bool is_awaiting_host = false;       // For the answer to its SYN, or retransmitting after a timeout.
+  bool is_stalled = false;             // Retransmissions have failed for about 10 s.
+  bool has_packets_in_flight = false;  // Data, or repeated probes of a closed window.
   bool is_sending = false;  // Data is in flight, or was lately. False if the peer's window stays closed.
   Duration round_trip_time{};
+  Duration send_idle_time{};
   Duration receive_idle_time{};
   Duration acknowledgment_idle_time{};
   int consecutive_timeout_count = 0;

@@ -7,9 +7,12 @@
 #include <csignal>
 #include <map>
 
-#include "runtime/transport/handshake.h"
+#include "base/common/event_log.h"
+#include "runtime/transport/connector.h"
+#include "runtime/transport/datagram_socket.h"
 #include "runtime/transport/host_prober.h"
 #include "runtime/transport/link.h"
+#include "runtime/transport/loss_repair.h"
 #include "runtime/transport/tcp_socket.h"
 #include "runtime/transport/worker_pool.h"
 
@@ -27,11 +30,42 @@ constexpr Duration kMaxAcknowledgmentGap = std::chrono::seconds(3);
 constexpr int kMaxTimeoutCount = 4;
 constexpr Duration kProbeRemovalInterval = std::chrono::seconds(1);
 
+constexpr Duration kMinRetransmissionTimeout = std::chrono::milliseconds(200);
+constexpr int kMaxPortAttemptCount = 8;
+
+struct Sockets {
+  FileDescriptor listener;
+  FileDescriptor datagrams;
+};
+
+// A peer that has connected sends its datagrams to the port of the listener.
+Result<Sockets> create_sockets(SocketAddress address) {
+  for (int count = 1;; ++count) {
+    auto listener = create_listening_socket(address);
+    if (!listener) return forward_error(listener);
+    auto datagrams = create_datagram_socket(get_local_address(listener->get()));
+    if (!datagrams) {
+      if (address.get_port() == 0 && count < kMaxPortAttemptCount) continue;
+      log_event("{}; only TCP will repair the lost packets of links to this daemon",
+                datagrams.error().message);
+      address.set_port(0);
+      datagrams = create_datagram_socket(address);
+    }
+    if (!datagrams) return forward_error(datagrams);
+    return Sockets{std::move(*listener), std::move(*datagrams)};
+  }
+}
+
 class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
  public:
-  TlsEnvironmentImpl(EventLoop& loop, const TlsContext& tls_context, TransportConfig config,
-                     FileDescriptor listener)
-      : loop_(loop), tls_context_(tls_context), config_(std::move(config)), listener_(std::move(listener)) {
+  TlsEnvironmentImpl(EventLoop& loop, const TlsContext& tls_context, TransportConfig config, Sockets sockets)
+      : loop_(loop),
+        tls_context_(tls_context),
+        config_(std::move(config)),
+        listener_(std::move(sockets.listener)),
+        datagram_address_(get_local_address(sockets.datagrams.get()).to_string()),
+        repair_(loop, std::move(sockets.datagrams),
+                std::bind_front(&TlsEnvironmentImpl::retry_connection, this)) {
     config_.listen_address = get_local_address(listener_.get());
   }
 
@@ -44,7 +78,7 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
     try {
       acceptor_ = create_acceptor(
           loop_, tls_context_, listener_.get(), config_.handshake,
-          [this](TlsStream stream) { add_link(++last_link_id_).attach_stream(std::move(stream)); });
+          [this](TlsStream stream) { attach_stream(add_link(++last_link_id_), std::move(stream)); });
     } catch (const std::system_error& error) {
       return request_exit(make_error(
           error.code().value(),
@@ -65,14 +99,15 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
   LinkId open_link(const std::string& address) override {
     const LinkId id = ++last_link_id_;
     if (exit_status_) return id;
-    add_link(id).set_address(address);
-    auto socket = SocketAddress::parse(address).and_then(
-        [this](const SocketAddress& peer) { return start_connection(peer, config_.listen_address); });
+    add_link(id).set_addresses(address, datagram_address_);
+    const auto peer = SocketAddress::parse(address);
+    auto socket = peer.and_then(
+        [this](const SocketAddress& value) { return start_connection(value, config_.listen_address); });
     if (socket) {
-      handshakes_.try_emplace(id, loop_, TlsNegotiation(tls_context_, std::move(*socket), TlsSide::kClient),
-                              config_.handshake.timeout, [this, id](Result<TlsStream> stream) {
-                                finish_connecting(id, std::move(stream));
-                              });
+      connectors_.try_emplace(
+          id, Connector::Config{loop_, tls_context_, config_.listen_address, config_.handshake.timeout},
+          *peer, std::move(*socket),
+          [this, id](Result<TlsStream> stream) { finish_connecting(id, std::move(stream)); });
     } else {
       finish_connecting(id, forward_error(socket));
     }
@@ -80,18 +115,44 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
   }
 
   void send_message(LinkId id, std::string_view message) override {
-    if (const auto link = links_.find(id); link != links_.end()) link->second->send_message(message);
+    if (Link* link = find_link(id)) {
+      link->send_message(message);
+      repair_.record_output(*link);
+    }
   }
 
+  void send_bulk_message(LinkId id, std::string_view message) override {
+    if (Link* link = find_link(id)) {
+      link->send_bulk_message(message);
+      repair_.record_output(*link);
+    }
+  }
+
+  void begin_response_wait(LinkId id) override {
+    if (const Link* link = find_link(id)) repair_.begin_wait(*link);
+  }
+
+  void end_response_wait(LinkId id) override { repair_.end_wait(id); }
+
   void close_link(LinkId id) override {
-    if (const auto link = links_.extract(id)) link.mapped()->close();
-    handshakes_.erase(id);
+    if (const auto link = links_.extract(id)) {
+      link.mapped()->close();
+      repair_.remove_link(*link.mapped());
+    }
+    connectors_.erase(id);
     if (exit_status_ && links_.empty()) exit_timer_->set_expiry(get_time());
   }
 
   bool is_host_silent(LinkId id) override {
     const TcpStatus status = get_tcp_status(find_descriptor(id));
-    return status.is_awaiting_host && !is_losing_packets(id, status);
+    return status.is_awaiting_host && !is_losing_packets(id, status) && !is_served_by_datagrams(id);
+  }
+
+  Duration get_host_silence(LinkId id) override {
+    if (const auto connector = connectors_.find(id); connector != connectors_.end())
+      return connector->second.get_host_silence();
+    Link* link = find_link(id);
+    return link == nullptr || link->get_descriptor() < 0 ? Duration() : link->get_host_silence();
   }
 
   bool is_link_congested(LinkId id) override {
@@ -104,8 +165,8 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
   }
 
   Duration get_round_trip_time(LinkId id) override {
-    const auto link = links_.find(id);
-    return link == links_.end() ? Duration() : link->second->get_round_trip_time();
+    const Link* link = find_link(id);
+    return link == nullptr ? Duration() : link->get_round_trip_time();
   }
 
   StepSystemCalls get_step_system_calls() override {
@@ -140,12 +201,22 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
   }
 
  private:
+  Link* find_link(LinkId id) const {
+    const auto link = links_.find(id);
+    return link == links_.end() ? nullptr : link->second.get();
+  }
+
   // Returns -1 if the link has no socket.
   int find_descriptor(LinkId id) const {
-    if (const auto handshake = handshakes_.find(id); handshake != handshakes_.end())
-      return handshake->second.get_descriptor();
-    const auto link = links_.find(id);
-    return link == links_.end() ? -1 : link->second->get_descriptor();
+    if (const auto connector = connectors_.find(id); connector != connectors_.end())
+      return connector->second.get_descriptor();
+    const Link* link = find_link(id);
+    return link == nullptr ? -1 : link->get_descriptor();
+  }
+
+  bool is_served_by_datagrams(LinkId id) const {
+    const Link& link = *links_.at(id);
+    return link.get_descriptor() >= 0 && link.is_served_by_datagrams(kMinRetransmissionTimeout);
   }
 
   // For a link that awaits its host.
@@ -171,10 +242,20 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
     return *(links_[id] = std::make_shared<Link>(id, loop_, config_.link, observer));
   }
 
+  void attach_stream(Link& link, TlsStream stream) {
+    link.attach_stream(std::move(stream));
+    repair_.add_link(link.shared_from_this());
+  }
+
+  void retry_connection(LinkId id, bool is_network_lossy) {
+    if (const auto connector = connectors_.find(id); connector != connectors_.end())
+      connector->second.retry_if_stalled(is_network_lossy, get_time());
+  }
+
   void finish_connecting(LinkId id, Result<TlsStream> stream) {
-    handshakes_.erase(id);
+    connectors_.erase(id);
     Link& link = *links_.at(id);
-    const Status status = stream.map([&link](TlsStream& value) { link.attach_stream(std::move(value)); });
+    const Status status = stream.map([&](TlsStream& value) { attach_stream(link, std::move(value)); });
     if (!status) link.schedule_failure(status.error());
     if (config_.on_connect_result) config_.on_connect_result(status);
   }
@@ -183,6 +264,8 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
     has_new_input_ = true;
     if (machine_ != nullptr) machine_->handle_message(id, message);
   }
+
+  void handle_partial_message(LinkId id) override { repair_.record_partial_message(id); }
 
   void handle_failure(LinkId id, const Error& error) override {
     close_link(id);
@@ -204,8 +287,8 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
   }
 
   void finish_exit() {
-    handshakes_.clear();
-    links_.clear();
+    connectors_.clear();
+    for (const auto& [id, link] : std::exchange(links_, {})) repair_.remove_link(*link);
     if (on_exit_) std::exchange(on_exit_, nullptr)(*exit_status_);
   }
 
@@ -221,7 +304,9 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
   FileDescriptor listener_;
   LinkId last_link_id_ = kNoLink;
   std::unique_ptr<Acceptor> acceptor_;
-  std::map<LinkId, Handshake> handshakes_;  // Of the links from open_link.
+  std::map<LinkId, Connector> connectors_;
+  std::string datagram_address_;
+  LossRepair repair_;
   HostProber prober_;
   bool has_probes_ = false;
   std::optional<WorkerPool> workers_;
@@ -238,9 +323,9 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
 Result<std::unique_ptr<TlsEnvironment>> create_tls_environment(EventLoop& loop, const TlsContext& tls_context,
                                                                TransportConfig config) {
   if (std::signal(SIGPIPE, SIG_IGN) == SIG_ERR) return make_system_error("cannot ignore SIGPIPE");
-  auto listener = create_listening_socket(config.listen_address);
-  if (!listener) return forward_error(listener);
-  return std::make_unique<TlsEnvironmentImpl>(loop, tls_context, std::move(config), std::move(*listener));
+  auto sockets = create_sockets(config.listen_address);
+  if (!sockets) return forward_error(sockets);
+  return std::make_unique<TlsEnvironmentImpl>(loop, tls_context, std::move(config), std::move(*sockets));
 }
 
 }  // namespace tgfs

@@ -5,14 +5,14 @@
 
 #include <new>
 
-#include "runtime/transport/socket_bio.h"
-
 namespace tgfs {
 
 TlsNegotiation::TlsNegotiation(const TlsContext& context, FileDescriptor socket, TlsSide side)
-    : context_(&context), socket_(std::move(socket)), connection_(SSL_new(context.get_native()), SSL_free) {
+    : context_(&context),
+      socket_(std::make_unique<StreamSocket>(std::move(socket))),
+      connection_(SSL_new(context.get_native()), SSL_free) {
   if (!connection_) throw std::bad_alloc();
-  attach_socket(connection_.get(), socket_.get());
+  socket_->attach_to(connection_.get());
   if (side == TlsSide::kServer) {
     SSL_set_accept_state(connection_.get());
     return;

@@ -18,7 +18,7 @@ class TlsNegotiation {
   // `context` outlives the negotiation.
   TlsNegotiation(const TlsContext& context, FileDescriptor socket, TlsSide side);
 
-  int get_descriptor() const { return socket_.get(); }
+  int get_descriptor() const { return socket_->get_descriptor(); }
 
   // Fails with EKEYREJECTED if the peer has another key, and EPROTONOSUPPORT if it has another protocol name.
   // A server answers a key request (key_grant.h), and then fails with ECANCELED.
@@ -30,7 +30,7 @@ class TlsNegotiation {
 
  private:
   const TlsContext* context_;
-  FileDescriptor socket_;
+  std::unique_ptr<StreamSocket> socket_;
   SslPointer connection_;
 };
 

@@ -1,5 +1,6 @@
 #include "runtime/transport/tls_stream.h"
 
+#include <endian.h>
 #include <openssl/ssl.h>
 
 #include "runtime/transport/tls_error.h"
@@ -11,10 +12,25 @@ namespace {
 // may end in a third record that is only begun.
 constexpr size_t kMinReadAheadSpace = 4 * kMaxPlaintextBytes;
 
+EndpointId get_endpoint_id(const SSL* connection, bool is_server) {
+  std::array<uint64_t, 2> words{};
+  (is_server ? SSL_get_server_random : SSL_get_client_random)(
+      connection, reinterpret_cast<unsigned char*>(words.data()), sizeof words);
+  return {le64toh(words[0]), le64toh(words[1])};
+}
+
 }  // namespace
 
-TlsStream::TlsStream(FileDescriptor socket, SslPointer connection)
+TlsStream::TlsStream(std::unique_ptr<StreamSocket> socket, SslPointer connection)
     : socket_(std::move(socket)), connection_(std::move(connection)) {}
+
+EndpointId TlsStream::get_local_id() const {
+  return get_endpoint_id(connection_.get(), SSL_is_server(connection_.get()) == 1);
+}
+
+EndpointId TlsStream::get_peer_id() const {
+  return get_endpoint_id(connection_.get(), SSL_is_server(connection_.get()) == 0);
+}
 
 Result<std::string_view> TlsStream::read(ReadBuffer& buffer) {
   SSL* const connection = connection_.get();
@@ -29,8 +45,12 @@ Result<std::string_view> TlsStream::read(ReadBuffer& buffer) {
       const Result<TlsState> state = classify_tls_failure(connection, 0);
       // A closed socket stays readable, so the next call reports it.
       if (!state && (size == 0 || state.error().code == EPROTO)) return forward_error(state);
+      // libssl does not count a header that it has parsed as pending.
+      has_partial_record_ =
+          SSL_has_pending(connection) == 1 || std::string_view(SSL_rstate_string(connection)) == "RB";
       break;
     }
+    has_partial_record_ = false;
     size += record_size;
     has_more = SSL_has_pending(connection) == 1 || (has_space && record_size == kMaxPlaintextBytes);
   }

@@ -6,13 +6,17 @@
 #include <array>
 #include <memory>
 #include <string_view>
+#include <utility>
 
-#include "base/common/file_descriptor.h"
+#include "runtime/transport/stream_socket.h"
 
 namespace tgfs {
 
 // Of one TLS record.
 inline constexpr size_t kMaxPlaintextBytes = 16384;
+
+// Names one end of a connection: 128 bits of the random value in its TLS hello.
+using EndpointId = std::pair<uint64_t, uint64_t>;
 
 using SslPointer = std::unique_ptr<SSL, void (*)(SSL*)>;
 
@@ -22,9 +26,14 @@ class TlsStream {
   using ReadBuffer = std::array<char, 7 * kMaxPlaintextBytes>;
 
   // `connection` has completed its handshake over `socket`, without read-ahead.
-  TlsStream(FileDescriptor socket, SslPointer connection);
+  TlsStream(std::unique_ptr<StreamSocket> socket, SslPointer connection);
 
-  int get_descriptor() const { return socket_.get(); }
+  int get_descriptor() const { return socket_->get_descriptor(); }
+  StreamSocket& get_socket() const { return *socket_; }
+  EndpointId get_local_id() const;
+  EndpointId get_peer_id() const;
+  // Returns whether the last `read` has left the start of a record in libssl.
+  bool has_partial_record() const { return has_partial_record_; }
 
   // Returns plaintext in `buffer`, possibly none. No complete record stays behind in libssl, so further input
   // makes the socket readable. The end of the stream is ECONNRESET.
@@ -35,8 +44,9 @@ class TlsStream {
 
  private:
   uint64_t max_records_per_key_ = uint64_t{1} << 23;  // RFC 8446, 5.5 allows 2^24.5 for AES-GCM.
-  FileDescriptor socket_;
+  std::unique_ptr<StreamSocket> socket_;
   SslPointer connection_;
+  bool has_partial_record_ = false;
   uint64_t record_count_ = 0;  // Written with the current key.
 };
 

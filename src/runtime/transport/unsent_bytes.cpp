@@ -14,10 +14,23 @@ namespace {
 constexpr size_t kMinPrefixBytes = kMaxPlaintextBytes;
 constexpr size_t kMaxCandidateCount = 16;
 
+// As much as the kernel would buffer for one link without TCP_NOTSENT_LOWAT. If a whole fetch window counted,
+// it would take the part of the budget that a large read leaves to other reads.
+constexpr size_t kMaxUncountedBytes = size_t{4} << 20;
+
+thread_local size_t total_uncounted_bytes = 0;
+
 struct Copy {
-  explicit Copy(std::string_view data) : text(data) { memory.force_size(text.size()); }
+  Copy(std::string_view data, bool is_bulk)
+      : text(data),
+        uncounted_bytes(is_bulk ? std::min(text.size(), kMaxUncountedBytes - total_uncounted_bytes) : 0) {
+    total_uncounted_bytes += uncounted_bytes;
+    memory.force_size(text.size() - uncounted_bytes);
+  }
+  ~Copy() { total_uncounted_bytes -= uncounted_bytes; }
 
   const std::string text;
+  const size_t uncounted_bytes;
   MemoryReservation memory{get_process_budget()};
 };
 
@@ -33,7 +46,7 @@ size_t get_common_suffix_size(std::string_view left, std::string_view right) {
 
 }  // namespace
 
-void append_unsent_bytes(std::list<Bytes>& queue, std::string_view data) {
+void append_unsent_bytes(std::list<Bytes>& queue, std::string_view data, bool is_bulk) {
   thread_local std::deque<std::weak_ptr<const Copy>> candidates;  // Newest first.
   Bytes suffix;
   if (data.size() >= kMinPrefixBytes) {
@@ -48,7 +61,7 @@ void append_unsent_bytes(std::list<Bytes>& queue, std::string_view data) {
     data.remove_suffix(suffix.view.size());
   }
   if (!data.empty()) {
-    const auto copy = std::make_shared<const Copy>(data);
+    const auto copy = std::make_shared<const Copy>(data, is_bulk);
     queue.push_back({copy->text, copy});
     if (suffix.view.empty() && data.size() >= kMinPrefixBytes) candidates.emplace_front(copy);
     if (candidates.size() > kMaxCandidateCount) candidates.pop_back();

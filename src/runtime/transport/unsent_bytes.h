@@ -1,4 +1,5 @@
-// The copies in the send queues of links, which count toward the process's budget.
+// The copies in the send queues of links, which count toward the process's budget, except for
+// the first few MiB of bulk messages.
 #pragma once
 
 #include <list>
@@ -9,6 +10,6 @@ namespace tgfs {
 
 // Appends a copy of `data`. Shares a long suffix with a copy that this thread has made for another queue, as
 // the requests of one large write to many links have.
-void append_unsent_bytes(std::list<Bytes>& queue, std::string_view data);
+void append_unsent_bytes(std::list<Bytes>& queue, std::string_view data, bool is_bulk);
 
 }  // namespace tgfs

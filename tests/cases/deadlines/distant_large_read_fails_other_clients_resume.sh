@@ -4,7 +4,6 @@
 # default timeout is complete. With trigger=0 the files have 16 KiB in total.
 # user: root
 trigger=1
-# expected_failure: race
 . "$CASE_COMMON"
 start_remote_host 0.15 1250000
 for node in sim{0..15}; do
@@ -23,5 +22,5 @@ tgfs read nodes/@all:timeout=60s/files/data/app.log > /dev/null &
 wait_until has_transfer_started
 for _ in 1 2; do
   run_tgfs write jobs/sim/@all/ctl resume
-  check_known_issue expect_output '^complete'
+  expect_output '^complete'
 done

@@ -13,6 +13,10 @@ struct FakeEnvironment final : Environment {
   void set_wakeup(TimePoint /*time*/) override {}
   LinkId open_link(const std::string& /*address*/) override { return ++last_link; }
   void send_message(LinkId /*link*/, std::string_view message) override { messages.emplace_back(message); }
+  void send_bulk_message(LinkId link, std::string_view message) override {
+    ++bulk_message_count;
+    send_message(link, message);
+  }
   void close_link(LinkId /*link*/) override {}
   bool is_link_congested(LinkId /*link*/) override { return is_congested; }
   Duration get_round_trip_time(LinkId /*link*/) override { return round_trip_time; }
@@ -35,6 +39,7 @@ struct FakeEnvironment final : Environment {
   Duration round_trip_time{};
   Status thread_status;
   std::vector<std::string> messages;
+  size_t bulk_message_count = 0;
   std::deque<std::pair<std::function<void()>, std::function<void()>>> jobs;
 };
 

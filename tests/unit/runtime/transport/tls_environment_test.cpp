@@ -3,9 +3,7 @@
 #include <gmock/gmock.h>
 #include <sys/resource.h>
 
-#include <map>
-
-#include "loop_test_support.h"
+#include "environment_test_support.h"
 #include "runtime/transport/tcp_socket.h"
 
 namespace tgfs {
@@ -14,47 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 using testing::ElementsAre;
 
-constexpr SessionKey kKey = {1, 2, 3};
 constexpr std::string_view kPartialTlsRecord = "\x16\x03\x01";
-
-SocketAddress get_loopback() { return SocketAddress::parse("127.0.0.1").value(); }
-
-// Records the events of one environment.
-struct Peer final : StateMachine {
-  explicit Peer(EventLoop& loop, TransportConfig config = {}, const SessionKey& key = kKey,
-                std::string_view protocol_name = kProtocolName)
-      : tls_context(TlsContext::create(key, protocol_name).value()) {
-    config.listen_address = get_loopback();
-    environment = create_tls_environment(loop, *tls_context, config).value();
-    environment->start(*this, [this](Status status) { exit_status = std::move(status); });
-  }
-
-  LinkId send_to(const SocketAddress& address, std::string_view message) {
-    const LinkId link = environment->open_link(address.to_string());
-    environment->send_message(link, message);
-    return link;
-  }
-  SocketAddress get_address() const { return environment->get_listen_address(); }
-
-  void handle_message(LinkId link, std::string_view message) override {
-    if (should_close_on_message) environment->close_link(link);
-    last_link = link;
-    messages.emplace_back(message);
-  }
-  void handle_link_closed(LinkId link, const Error& error) override {
-    EXPECT_TRUE(error_codes.emplace(link, error.code).second);
-  }
-  void advance_time() override { message_counts_at_wakeup.push_back(messages.size()); }
-
-  std::unique_ptr<TlsContext> tls_context;
-  std::unique_ptr<TlsEnvironment> environment;
-  bool should_close_on_message = false;
-  LinkId last_link = kNoLink;
-  std::vector<std::string> messages;
-  std::map<LinkId, int> error_codes;
-  std::vector<size_t> message_counts_at_wakeup;
-  std::optional<Status> exit_status;
-};
 
 // A connection without TLS that has sent `data`.
 FileDescriptor connect_plain(const Peer& server, std::string_view data) {
@@ -71,32 +29,10 @@ bool is_closed_by_peer(const FileDescriptor& connection) {
   return size == 0 || (size < 0 && errno != EAGAIN);
 }
 
-class TlsEnvironmentTest : public testing::Test {
- protected:
-  bool wait_for_messages(const Peer& peer, size_t count) {
-    return run_until(*loop_, [&] { return peer.messages.size() >= count; });
-  }
-  int wait_for_error_code(Peer& peer, LinkId link) {
-    return run_until(*loop_, [&] { return peer.error_codes.contains(link); }) ? peer.error_codes[link] : 0;
-  }
-  LinkId establish_link(Peer& client) {
-    const LinkId link = client.send_to(server_.get_address(), "hello");
-    EXPECT_TRUE(wait_for_messages(server_, 1));
-    server_.messages.clear();
-    return link;
-  }
-
-  std::unique_ptr<EventLoop> loop_ = create_event_loop();
-  Peer server_{*loop_};
-  Peer client_{*loop_};
-};
-
 TEST_F(TlsEnvironmentTest, DeliversMessagesOfAllSizesInOrderBothWays) {
   std::vector<std::string> expected;
-  for (const size_t size : {0, 1, 16379, 16380, 16381, 20 << 20, 5, 100000, 0}) {
-    std::string& message = expected.emplace_back(size, '\0');
-    for (size_t index = 0; index < size; ++index) message[index] = static_cast<char>(index % 251);
-  }
+  for (const size_t size : {0, 1, 16379, 16380, 16381, 20 << 20, 5, 100000, 0})
+    expected.push_back(make_pattern(size));
   for (int index = 0; index < 1000; ++index) expected.push_back(std::to_string(index));
   const LinkId link = client_.environment->open_link(server_.get_address().to_string());
   for (const std::string& message : expected) client_.environment->send_message(link, message);
@@ -105,6 +41,26 @@ TEST_F(TlsEnvironmentTest, DeliversMessagesOfAllSizesInOrderBothWays) {
     server_.environment->send_message(server_.last_link, message);
   ASSERT_TRUE(wait_for_messages(client_, expected.size()));
   EXPECT_TRUE(client_.messages == expected);
+}
+
+TEST_F(TlsEnvironmentTest, BulkMessagesKeepTheirOrderAndFollowEarlierMessages) {
+  std::vector<std::string> expected = {make_pattern(3 << 20)};
+  const LinkId link = client_.send_to(server_.get_address(), expected.front());
+  for (const size_t size : {0, 1, 16371, 16376, 16377, 5 << 20, 5, 100000, 0})
+    client_.environment->send_bulk_message(link, expected.emplace_back(make_pattern(size)));
+  ASSERT_TRUE(wait_for_messages(server_, expected.size()));
+  EXPECT_TRUE(server_.messages == expected);
+}
+
+TEST_F(TlsEnvironmentTest, MessagesOvertakeABulkMessageInTransit) {
+  const LinkId link = establish_link(client_);
+  const std::string bulk_message = make_pattern(kMaxMessageBytes);
+  client_.environment->send_bulk_message(link, bulk_message);
+  ASSERT_TRUE(run_until(*loop_, [&] { return server_.environment->is_link_congested(server_.last_link); }));
+  client_.environment->send_message(link, make_pattern(50000));
+  client_.environment->send_message(link, "resume");
+  ASSERT_TRUE(wait_for_messages(server_, 3));
+  EXPECT_TRUE(server_.messages == std::vector<std::string>({make_pattern(50000), "resume", bulk_message}));
 }
 
 TEST_F(TlsEnvironmentTest, RejectsAnotherKeyOrVersionWithoutTellingTheStateMachine) {
@@ -182,11 +138,12 @@ TEST_F(TlsEnvironmentTest, MessageBeyondTheBudgetIsReplacedBySenderOrReceiver) {
 
 TEST_F(TlsEnvironmentTest, ExitDeliversQueuedMessages) {
   Peer client(*loop_, {.exit_timeout = 1min});
-  client.send_to(server_.get_address(), std::string(10 << 20, 'x'));
+  const LinkId link = client.send_to(server_.get_address(), std::string(10 << 20, 'x'));
+  client.environment->send_bulk_message(link, std::string(1 << 20, 'y'));
   client.environment->request_exit(make_error(EIO, "cause"));
   ASSERT_TRUE(run_until(*loop_, [&] { return client.exit_status.has_value(); }));
   EXPECT_EQ(client.exit_status->error().message, "cause");
-  EXPECT_EQ(server_.messages.size(), 1);
+  EXPECT_EQ(server_.messages.size(), 2);
 }
 
 TEST_F(TlsEnvironmentTest, ReadyInputPrecedesTheWakeup) {

@@ -1,0 +1,52 @@
+// Probes the silent links of a daemon, and exchanges their datagrams.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <memory>
+
+#include "runtime/transport/link.h"
+#include "runtime/transport/probe_schedule.h"
+
+namespace tgfs {
+
+class LossRepair {
+ public:
+  // Gets each link that is due for a probe before its handshake has ended.
+  using RetryHandler = std::function<void(LinkId id, bool is_network_lossy)>;
+
+  // `socket` is from `create_datagram_socket`.
+  LossRepair(EventLoop& loop, FileDescriptor socket, RetryHandler retry_connection);
+
+  // `link` has its stream.
+  void add_link(const std::shared_ptr<Link>& link);
+  void remove_link(const Link& link);
+
+  // As in ProbeSchedule.
+  void begin_wait(const Link& link);
+  void end_wait(LinkId id);
+  void record_output(const Link& link);
+  void record_partial_message(LinkId id);
+
+ private:
+  Duration estimate_round_trip_time(const Link& link) const;
+  void send_probes();
+  void receive_datagrams();
+  void handle_datagram(const Datagram& datagram);
+  void send_to_peer(const Link& link, const Datagram& datagram);
+  void update_timer();
+
+  ProbeSchedule schedule_;
+  TimePoint timer_expiry_ = kNever;
+  std::unique_ptr<Timer> timer_;
+  absl::flat_hash_map<LinkId, std::shared_ptr<Link>> links_;
+  absl::flat_hash_map<EndpointId, LinkId> link_ids_;
+  Duration last_round_trip_time_{};  // Stands for that of a link in its handshake.
+  TimePoint lossy_until_;
+  RetryHandler retry_connection_;
+  FileDescriptor socket_;
+  std::unique_ptr<DescriptorWatch> watch_;
+};
+
+}  // namespace tgfs
