@@ -96,6 +96,13 @@ struct TransformChain {
   uint64_t max_steps_per_byte = 0;  // Of the regular expressions together.
 };
 
+// Some members of a group.
+struct MemberSelection {
+  const MemberTable& table;
+  const RangeSet& nodes;    // Each has one of `indexes`.
+  const RangeSet& indexes;  // In `table`. Those of other nodes are not selected.
+};
+
 // The front end's side of one read. The defaults suit a filter whose states name no content.
 class Collector {
  public:
@@ -173,6 +180,13 @@ class Filter {
 
   // `members` and this filter outlive the collector.
   virtual std::unique_ptr<Collector> create_collector(const MemberTable& members, uint64_t max_bytes) = 0;
+
+  // Returns the part of `state` that a group of only the selected members would have had from their nodes.
+  virtual bool can_select_members() const { return false; }
+  virtual Result<std::string> select_members(std::string_view /*state*/,
+                                             const MemberSelection& /*selection*/) {
+    return make_error(ENOTSUP, "the filter's state does not keep its members apart");
+  }
 
   virtual bool supports_format(Format format) const {
     return format == Format::kText || format == Format::kJson;

@@ -138,6 +138,11 @@ class TransformingFilter final : public Filter {
     return filter_->create_collector(members, max_bytes);
   }
 
+  bool can_select_members() const override { return filter_->can_select_members(); }
+  Result<std::string> select_members(std::string_view state, const MemberSelection& selection) override {
+    return filter_->select_members(state, selection);
+  }
+
   bool supports_format(Format format) const override { return filter_->supports_format(format); }
   bool needs_function_ids() const override { return filter_->needs_function_ids(); }
   bool may_block() const override { return filter_->may_block(); }

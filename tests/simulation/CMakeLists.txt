@@ -7,4 +7,5 @@ set_target_properties(simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BIN
 foreach(first_seed RANGE 0 3000 1000)
   add_test(NAME simulate_from_seed_${first_seed} COMMAND simulate --seed ${first_seed} --count 1000)
 endforeach()
+add_test(NAME simulate_overload COMMAND simulate --overload --seed 0 --count 500)
 add_test(NAME simulate_confirmation_without_free_link COMMAND simulate --seed 34409)

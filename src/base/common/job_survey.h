@@ -9,7 +9,7 @@
 
 namespace tgfs {
 
-// Flags of `open` for a group of processes' files without `where`. The second includes the first.
+// Flags of `open` for a group of processes' files without `where`. Each adds its field of JobSurvey.
 inline constexpr int kSurveyJobsFlag = 1 << 28;
 inline constexpr int kSurveyStatesFlag = 1 << 27;
 

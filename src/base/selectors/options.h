@@ -33,7 +33,8 @@ struct Quorum {
 };
 
 // See job_survey.h.
-enum class SurveyKind : uint8_t { kNone, kJobs, kJobsAndStates };
+// kLocalJobs lists only the jobs of which a node has a rank.
+enum class SurveyKind : uint8_t { kNone, kJobs, kStates, kJobsAndStates, kLocalJobs };
 
 struct GroupOptions {
   FilterSpec filter;
@@ -43,14 +44,19 @@ struct GroupOptions {
   uint64_t max_bytes = uint64_t{64} << 20;
   ByteRange range;  // `offset`, `length` and `tail`.
   bool has_offset = false;
-  std::string where;  // Empty selects every member.
+  std::string where;              // Empty selects every member.
+  bool skips_stragglers = false;  // The option stragglers=skip.
   // Not an option: the part of the open's `timeout` that the kernel's lookups of the path have used.
   Duration lookup_duration{};
   bool is_read_at_open = false;                // Not an option: the open has kReadAtOpenFlag.
   SurveyKind survey_kind = SurveyKind::kNone;  // Not an option: from the flags of the open.
   bool has_many_open_files = false;            // Not an option: the client of the open has.
   bool will_apply_open_flags = false;  // Not an option: the flags take further round trips within the open.
+  uint64_t client_id = 0;              // Not an option: clients take turns under overload.
 
+  bool needs_job_names() const {
+    return survey_kind == SurveyKind::kJobs || survey_kind == SurveyKind::kJobsAndStates;
+  }
   // Always leaves the open a third of `timeout`.
   void add_lookup_duration(Duration duration) {
     lookup_duration = std::min(lookup_duration + duration, timeout * 2 / 3);

@@ -53,6 +53,8 @@ class ClassStateFilter : public Filter {
   Result<std::string> map_members(NodeId node, std::span<Result<Bytes>> members,
                                   std::vector<RetainedContent>& retained) final;
   Result<std::string> merge_states(std::span<const std::string_view> states) final;
+  bool can_select_members() const final { return true; }
+  Result<std::string> select_members(std::string_view state, const MemberSelection& selection) final;
 
  protected:
   FunctionIdMode get_id_mode() const { return id_mode_; }

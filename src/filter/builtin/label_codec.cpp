@@ -102,11 +102,14 @@ std::span<const uint8_t> unpack_bytes(const EncodedLabels& labels, size_t positi
 }
 
 void encode_labels(std::string& output, NodeId node, std::span<const uint32_t> labels, uint32_t max_label) {
+  encode_labels(output, {{NodeRange{node, 1, static_cast<uint32_t>(labels.size())}}, max_label}, labels);
+}
+
+void encode_labels(std::string& output, const EncodedLabels& header, std::span<const uint32_t> labels) {
   uint64_t run_count = 1;
   for (size_t index = 1; index < labels.size(); ++index) {
     run_count += labels[index] != labels[index - 1] ? 1 : 0;
   }
-  const EncodedLabels header{{NodeRange{node, 1, static_cast<uint32_t>(labels.size())}}, max_label};
   append_labels(output, header, run_count, [labels](auto&& visit) {
     for (const uint32_t label : labels) visit(label, 1);
   });

@@ -116,6 +116,9 @@ inline bool can_unpack_bytes(const EncodedLabels& labels) {
 // Appends the labels of the members of `node`.
 void encode_labels(std::string& output, NodeId node, std::span<const uint32_t> labels, uint32_t max_label);
 
+// The same for the members of `header.ranges`.
+void encode_labels(std::string& output, const EncodedLabels& header, std::span<const uint32_t> labels);
+
 // Appends the concatenation of `inputs`. `translations` holds a table for each input in turn, which gives the
 // new label for each label from 0 to that input's `max_label`.
 void merge_labels(std::string& output, std::span<const EncodedLabels> inputs,

@@ -6,6 +6,7 @@
 #include "protocol/front_end/filter_call.h"
 #include "protocol/front_end/pin_operation.h"
 #include "protocol/front_end/report.h"
+#include "protocol/front_end/sharing_key.h"
 #include "protocol/overlay/layout.h"
 
 namespace tgfs {
@@ -77,17 +78,6 @@ std::optional<Error> find_failure(const Accounting& accounting) {
   return Error{EHOSTUNREACH, "another process may claim the rank; " + format_undecided(undecided)};
 }
 
-// Covers every option, and `values`.
-template <typename... Values>
-Digest compute_sharing_key(const Path& path, const Values&... values) {
-  const auto& [filter, format, timeout, quorum, max_bytes, range, has_offset, where, lookup_duration,
-               is_read_at_open, survey_kind, has_many_open_files, will_apply_open_flags] = path.options;
-  std::string key;
-  ByteWriter(key).write(format_components(path), filter, format, timeout, quorum.member_count, quorum.percent,
-                        max_bytes, range, where, is_read_at_open, survey_kind, values...);
-  return compute_digest(key);
-}
-
 // Only a rendering removes the IDs. The read at the open is used only if it has the same filter.
 FilterSpec make_single_file_filter() { return {.options = {{"function_ids", "none"}}}; }
 
@@ -95,14 +85,23 @@ FilterSpec make_single_file_filter() { return {.options = {{"function_ids", "non
 
 GroupManager::GroupManager(Environment& environment, Coordinator& coordinator,
                            std::shared_ptr<PluginSource> plugins, std::shared_ptr<MemoryBudget> budget,
-                           ParallelRunner run_tasks)
+                           ParallelRunner run_tasks, const LoadLimits& limits)
     : coordinator_(coordinator),
       filters_(std::move(plugins)),
       resources_{FilterJobs(environment), std::move(budget), run_tasks},
       control_budget_(std::make_shared<MemoryBudget>("the front end for `ctl`",
                                                      resources_.budget->get_limit_bytes() / 2)),
       job_history_(coordinator.get_roster()),
-      lookup_(coordinator, job_history_, resources_.budget),
+      locator_(coordinator, limits,
+               [this](const Path& path) {
+                 lookup_.resolve_path(path, path.options.timeout, [this](const Result<OpenedGroup>& group) {
+                   if (group) coordinator_.remove_group(group->id);
+                 });
+               }),
+      lookup_(coordinator, job_history_, locator_, resources_.budget),
+      admission_(coordinator, limits),
+      open_batches_(admission_, std::bind_front(&GroupManager::run_open_batch, this)),
+      read_batches_(admission_, std::bind_front(&GroupManager::run_read_batch, this)),
       shared_opens_(coordinator),
       shared_reads_(coordinator),
       queues_(coordinator, shared_reads_),
@@ -148,6 +147,24 @@ void GroupManager::start_checked(const Path& path, Callback<Value> on_done, Star
   });
 }
 
+template <typename Value>
+void GroupManager::start_lookup(const Path& path, Callback<Value> on_done,
+                                void (PathLookup::*start)(const Path&, Callback<Value>)) {
+  start_checked(path, std::move(on_done), [this, start](const Path& checked_path, Callback<Value> on_answer) {
+    auto run_lookup = [this, start, admitted_path = checked_path, call_time = coordinator_.get_time(),
+                       on_answer =
+                           std::move(on_answer)](const Result<AdmissionControl::Ticket>& ticket) mutable {
+      if (!ticket) return on_answer(forward_error(ticket));
+      admitted_path.options.timeout -= coordinator_.get_time() - call_time;
+      (lookup_.*start)(admitted_path, [this, ticket, on_answer](Result<Value> result) {
+        admission_.release_ticket(*ticket);
+        on_answer(std::move(result));
+      });
+    };
+    admission_.admit_request(make_admission_request(checked_path, /*is_lookup=*/true), std::move(run_lookup));
+  });
+}
+
 void GroupManager::stat_path(const Path& path, Callback<FileStatus> on_done) {
   // The mount looks up each directory of a path, and a later selector may complete the filter's options.
   Callback<FileStatus> accept_directory = [this, path,
@@ -160,11 +177,11 @@ void GroupManager::stat_path(const Path& path, Callback<FileStatus> on_done) {
       on_done(plain_status && plain_status->attributes.type == FileType::kDirectory ? plain_status : status);
     });
   };
-  start_checked(path, std::move(accept_directory), std::bind_front(&PathLookup::stat_path, &lookup_));
+  start_lookup(path, std::move(accept_directory), &PathLookup::stat_path);
 }
 
 void GroupManager::list_directory(const Path& path, Callback<Listing> on_done) {
-  start_checked(path, std::move(on_done), std::bind_front(&PathLookup::list_directory, &lookup_));
+  start_lookup(path, std::move(on_done), &PathLookup::list_directory);
 }
 
 void GroupManager::guess_jobs(Callback<Listing> on_done) {
@@ -193,58 +210,52 @@ void GroupManager::open_checked_group(const Path& path, OpenMode mode, Callback<
                     on_done = std::move(on_done)](const Result<SharedOpen>& open) {
     on_done(open ? add_opened_group(*open, use, ended_write_count) : forward_error(open));
   };
-  if (mode != OpenMode::kRead || !is_shareable_path(path)) return run_open(path, mode, std::move(add_group));
-  const TimePoint now = coordinator_.get_time();
-  auto start = [this, delayed_path = path, now](Callback<SharedOpen> on_open) mutable {
-    delayed_path.options.add_lookup_duration(coordinator_.get_time() - now);
-    run_open(delayed_path, OpenMode::kRead, std::move(on_open));
-  };
-  shared_opens_.join_trip(
-      {compute_sharing_key(path), now - path.options.lookup_duration, path.options.timeout}, std::move(start),
-      std::move(add_group));
+  // Invariant: no open for a write waits for a read.
+  if (mode == OpenMode::kRead) return submit_open(path, std::move(add_group));
+  run_open(path, mode, /*may_carry_read=*/false, std::move(add_group));
 }
 
-void GroupManager::run_open(const Path& path, OpenMode mode, Callback<SharedOpen> on_done) {
+void GroupManager::run_open(const Path& path, OpenMode mode, bool may_carry_read,
+                            Callback<SharedOpen> on_done) {
   // Relays merge the results of an open on their event loops, and a large read needs its admission first.
   Path read_path = path;
   if (path.get_selector_count() == 0) read_path.options.filter = make_single_file_filter();
   const auto filter = filters_.get_filter(read_path.options.filter);
   const bool can_carry_read =
-      filter && !(*filter)->may_block() &&
+      may_carry_read && filter && !(*filter)->may_block() &&
       !resources_.large_reads.contains(compute_sharing_key(path), coordinator_.get_time());
   const auto first_read = can_carry_read ? first_reads_.begin_read(read_path, mode, *filter) : nullptr;
   const auto fallback_budget = choose_memory_use(path, mode) == MemoryUse::kAny ? control_budget_ : nullptr;
-  start_open(coordinator_, job_history_, {path, mode, first_read, resources_.budget, fallback_budget},
-             [this, path, first_read, fallback_budget,
-              deadline = coordinator_.get_time() + path.options.timeout - path.options.lookup_duration,
-              on_done = std::move(on_done)](Result<OpenedGroup> group) {
-               if (!group) {
-                 first_reads_.discard_read(first_read);
-                 return on_done(forward_error(group));
-               }
-               // Keeps the group open until every caller has its handle.
-               const OperationQueues::QueueId queue = queues_.create_queue(group->id);
-               const auto membership =
-                   first_reads_.share_membership(first_read.get(), std::move(group->membership));
-               const uint64_t storage_bytes = count_storage_bytes(*membership);
-               auto reservation = reserve_memory(resources_.budget, storage_bytes);
-               if (!reservation && fallback_budget)
-                 reservation = reserve_memory(fallback_budget, storage_bytes);
-               on_done(std::move(reservation).map([&](SharedReservation memory) {
-                 return SharedOpen{{.files = {.group = group->id},
-                                    .membership = membership,
-                                    .path = path,
-                                    .memory = std::move(memory),
-                                    .is_control = group->write_access == WriteAccess::kControlCommands,
-                                    .open_deadline = deadline},
-                                   first_read};
-               }));
-               // A single file has no report, and `read_file` takes the results itself.
-               if (first_read && path.get_selector_count() > 0 && first_read->is_ready())
-                 render_first_read(path, first_read);
-               first_reads_.discard_read(first_read);
-               queues_.release_queue(queue);
-             });
+  start_open(
+      coordinator_, job_history_, {path, mode, first_read, resources_.budget, fallback_budget, &locator_},
+      [this, path, first_read, fallback_budget,
+       deadline = coordinator_.get_time() + path.options.timeout - path.options.lookup_duration,
+       on_done = std::move(on_done)](Result<OpenedGroup> group) {
+        if (!group) {
+          first_reads_.discard_read(first_read);
+          return on_done(forward_error(group));
+        }
+        // Keeps the group open until every caller has its handle.
+        const OperationQueues::QueueId queue = queues_.create_queue(group->id);
+        const auto membership = first_reads_.share_membership(first_read.get(), std::move(group->membership));
+        const uint64_t storage_bytes = count_storage_bytes(*membership);
+        auto reservation = reserve_memory(resources_.budget, storage_bytes);
+        if (!reservation && fallback_budget) reservation = reserve_memory(fallback_budget, storage_bytes);
+        on_done(std::move(reservation).map([&](SharedReservation memory) {
+          return SharedOpen{{.files = {.group = group->id},
+                             .membership = membership,
+                             .path = path,
+                             .memory = std::move(memory),
+                             .is_control = group->write_access == WriteAccess::kControlCommands,
+                             .open_deadline = deadline},
+                            first_read};
+        }));
+        // A single file has no report, and `read_file` takes the results itself.
+        if (first_read && path.get_selector_count() > 0 && first_read->is_ready())
+          render_first_read(path, first_read);
+        first_reads_.discard_read(first_read);
+        queues_.release_queue(queue);
+      });
 }
 
 // The result is then rendered while the client wakes up and prepares its buffer.
@@ -470,7 +481,7 @@ void GroupManager::enqueue_read(GroupHandle id, const OpenHandle& handle, const 
     call = {compute_sharing_key(handle.path, handle.files, membership_id), coordinator_.get_time(),
             options.timeout};
   }
-  auto start = [this, parameters, options, deadline, call,
+  auto start = [this, parameters, path = handle.path, deadline, call, call_time = coordinator_.get_time(),
                 on_done = hold_reservation(handle.own_memory, std::move(on_done))](
                    const std::function<void()>& on_end) {
     const Callback<Report> finish = [on_end, on_done](Result<Report> report) {
@@ -478,12 +489,9 @@ void GroupManager::enqueue_read(GroupHandle id, const OpenHandle& handle, const 
       on_done(std::move(report));
     };
     const auto& first_read = parameters.first_read;
-    if (call)
-      return shared_reads_.join_trip(
-          *call, std::bind_front(&GroupManager::run_read, this, parameters, options, deadline), finish);
-    if (!first_read) return run_read(parameters, options, deadline, finish);
+    if (!first_read) return submit_read(path, {parameters, path.options, deadline, call_time}, call, finish);
     first_read->waiting_callers.push_back(finish);
-    if (!first_read->has_started) complete_first_read(parameters, options);
+    if (!first_read->has_started) complete_first_read(parameters, path.options);
   };
   queues_.enqueue_operation(handle.queue, parameters.deadlines.end, std::move(start), id, call);
 }

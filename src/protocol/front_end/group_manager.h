@@ -6,6 +6,7 @@
 #include <set>
 
 #include "filter/factory.h"
+#include "protocol/front_end/call_batches.h"
 #include "protocol/front_end/group_service.h"
 #include "protocol/front_end/member_operations.h"
 #include "protocol/front_end/open_operation.h"
@@ -18,7 +19,7 @@ namespace tgfs {
 class GroupManager final : public GroupService {
  public:
   GroupManager(Environment& environment, Coordinator& coordinator, std::shared_ptr<PluginSource> plugins,
-               std::shared_ptr<MemoryBudget> budget, ParallelRunner run_tasks);
+               std::shared_ptr<MemoryBudget> budget, ParallelRunner run_tasks, const LoadLimits& limits);
 
   const std::shared_ptr<MemoryBudget>& get_budget() override { return resources_.budget; }
   void check_options(const GroupOptions& options, Callback<void> on_done) override;
@@ -56,6 +57,7 @@ class GroupManager final : public GroupService {
   Result<GroupHandle> restore_group(std::string_view bytes, const GroupOptions& options) override;
 
   void stop_idle_plugins() { filters_.stop_idle_plugins(coordinator_.get_time()); }
+  Counters get_counters() const;
 
  private:
   struct OpenHandle {
@@ -77,13 +79,39 @@ class GroupManager final : public GroupService {
     std::shared_ptr<FirstRead> first_read;
   };
 
+  struct ReadCall {
+    ReadParameters parameters;
+    GroupOptions options;
+    TimePoint render_deadline;
+    TimePoint call_time;
+  };
+
+  using OpenBatches = CallBatches<Path, SharedOpen>;
+  using ReadBatches = CallBatches<ReadCall, Report>;
+
+  // These are in group_admission.cpp.
+  AdmissionRequest make_admission_request(const Path& path, bool is_lookup);
+  bool can_batch_open(const Path& path);
+  void submit_open(const Path& path, Callback<SharedOpen> on_done);
+  void run_open_batch(const Result<AdmissionControl::Ticket>& ticket, std::vector<OpenBatches::Call> calls);
+  void finish_batched_open(const Result<SharedOpen>& open, const OpenBatches::Call& call);
+  void submit_read(const Path& path, ReadCall read, const std::optional<SharedCall>& shared_call,
+                   Callback<Report> on_done);
+  void run_read_batch(const Result<AdmissionControl::Ticket>& ticket, std::vector<ReadBatches::Call> calls);
+  void finish_batched_read(ReadBatches::Call call, std::vector<PartialResult> known_results,
+                           const std::function<void()>& on_end);
+
   // Checks all but what only a plug-in can tell.
   Result<std::shared_ptr<Filter>> get_checked_filter(const GroupOptions& options);
   // Runs `start` with `path` if its options are valid, and deducts the time of the check from its timeout.
   template <typename Value, typename Starter>
   void start_checked(const Path& path, Callback<Value> on_done, Starter start);
+  // As `start_checked`, and after the admission.
+  template <typename Value>
+  void start_lookup(const Path& path, Callback<Value> on_done,
+                    void (PathLookup::*start)(const Path&, Callback<Value>));
   void open_checked_group(const Path& path, OpenMode mode, Callback<GroupHandle> on_done);
-  void run_open(const Path& path, OpenMode mode, Callback<SharedOpen> on_done);
+  void run_open(const Path& path, OpenMode mode, bool may_carry_read, Callback<SharedOpen> on_done);
   void render_first_read(const Path& path, const std::shared_ptr<FirstRead>& read);
   void complete_first_read(const ReadParameters& parameters, const GroupOptions& options);
   void run_read(const ReadParameters& parameters, const GroupOptions& options, TimePoint render_deadline,
@@ -109,7 +137,11 @@ class GroupManager final : public GroupService {
   // For the members of a `ctl` group that are too many for the reserve of the budget.
   std::shared_ptr<MemoryBudget> control_budget_;
   JobHistory job_history_;
+  JobLocator locator_;
   PathLookup lookup_;
+  AdmissionControl admission_;
+  OpenBatches open_batches_;
+  ReadBatches read_batches_;
   SharedTrips<SharedOpen> shared_opens_;
   SharedTrips<Report> shared_reads_;
   OperationQueues queues_;

@@ -44,12 +44,13 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
           BackgroundMerge::Parameters{parameters_.operation.filter.name, parameters_.filter,
                                       parameters_.deadlines.end, [this] { finish_if_idle(); }});
     }
-    std::vector<PartialResult> known_results;
+    if (parameters_.refusal) refused_nodes_ = parameters_.get_unknown_nodes();
+    std::vector<PartialResult> known_results = std::move(parameters_.known_results);
     if (parameters_.first_read) known_results = parameters_.first_read->take_results();
     add_known_states(known_results);
     exchange_ = coordinator_.start_exchange({.operation_number = number_,
                                              .body = std::move(parameters_.operation),
-                                             .targets = parameters_.membership->nodes,
+                                             .targets = parameters_.membership->nodes - refused_nodes_,
                                              .arguments = parameters_.membership->selections,
                                              .deadlines = parameters_.deadlines,
                                              .known_results = std::move(known_results),
@@ -164,6 +165,8 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
 
   void set_coverage(Coverage coverage) {
     if (coverage.violation) return fail_read(*coverage.violation);
+    if (parameters_.refusal)
+      coverage.failures.push_back({Outcome::kTimedOut, *parameters_.refusal, refused_nodes_});
     coverage_ = std::move(coverage);
     allow_omission();
     finish_if_idle();
@@ -235,6 +238,7 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
   std::shared_ptr<BackgroundMerge> background_merge_;  // For a filter that may block.
   uint64_t plugin_state_bytes_ = 0;
   RangeSet added_nodes_;  // By `add_known_states`.
+  RangeSet refused_nodes_;
   GatherId exchange_ = 0;
   std::optional<Coverage> coverage_;
   std::optional<GatherId> expiry_exchange_;

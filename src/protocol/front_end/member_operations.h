@@ -23,6 +23,14 @@ struct ReadParameters {
   Format format = Format::kText;
   std::shared_ptr<FirstRead> first_read;  // If set, this read completes that one.
   std::function<bool()> is_abandoned;     // If set, returns whether no client awaits the result any longer.
+  std::vector<PartialResult> known_results;  // From a batch. Their nodes get no request.
+  std::optional<Error> refusal;              // If set, no node gets a request, and the others fail with it.
+
+  RangeSet get_unknown_nodes() const {
+    RangeSet nodes = membership->nodes;
+    for (const PartialResult& result : known_results) nodes -= result.covered;
+    return nodes;
+  }
 };
 
 // An error is ENOMEM beyond the front end's budget, or a violated invariant.

@@ -44,14 +44,17 @@ Membership select_indexes(const Membership& parent, const RangeSet& indexes) {
   Membership selected{.is_contestable = parent.is_contestable};
   selected.table.names = NameTable(parent.table.names.select_runs(indexes));
   std::vector<uint32_t>& offsets = selected.table.offsets;
-  parent.nodes.for_each([&](uint64_t node) {
+  selected.nodes = find_nodes(parent, indexes);
+  if (!selected.nodes.empty()) offsets.reserve(selected.nodes.get_ranges().back().end + 1);
+  auto next_range = indexes.get_ranges().begin();
+  selected.nodes.for_each([&](uint64_t node) {
     const Range all = parent.table.get_indexes({node, node + 1});
-    const RangeSet on_node = indexes & RangeSet::from_range(all.begin, all.end);
-    if (on_node.empty()) return;
-    selected.nodes.insert(node);
     offsets.resize(node + 1, offsets.back());
+    while (next_range->end <= all.begin) ++next_range;
+    if (next_range->begin <= all.begin && all.end <= next_range->end && parent.selections.empty())
+      return offsets.push_back(offsets.back() + static_cast<uint32_t>(all.end - all.begin));
+    const RangeSet on_node = indexes & RangeSet::from_range(all.begin, all.end);
     offsets.push_back(offsets.back() + static_cast<uint32_t>(on_node.size()));
-    if (on_node.size() == all.end - all.begin && parent.selections.empty()) return;
     RangeSet positions;
     for (const Range& range : on_node.get_ranges())
       positions.insert_range(range.begin - all.begin, range.end - all.begin);

@@ -1,6 +1,7 @@
 // A group's fixed membership.
 #pragma once
 
+#include <memory>
 #include <string_view>
 #include <vector>
 
@@ -27,6 +28,9 @@ struct Membership {
   std::vector<Share> shares;
   JobSurvey survey;
   bool is_contestable = false;  // See RankRecord.
+  // Set if one open served several selectors: its membership, and the indexes of these members in that.
+  std::shared_ptr<const Membership> source;
+  RangeSet source_indexes;
 
   // For GroupService::save_group, which encodes `table` and `shares` itself.
   TGFS_FIELDS(nodes, selections, undecided, survey, is_contestable)

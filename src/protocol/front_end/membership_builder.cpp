@@ -150,6 +150,7 @@ void MembershipBuilder::add_record(const OpenSpan& span, const OpenRecord& recor
   write_access_ = std::max(write_access_, record.write_access);
   is_exclusive_ &= record.is_exclusive;
   is_contestable_ |= record.ranks.is_contestable;
+  has_contestable_claim_ |= record.ranks.has_contestable_claim;
   if (record.scopes == previous_scopes_) return;
   previous_scopes_ = record.scopes;
   for (const SelectorScope& scope : record.scopes) {
@@ -162,6 +163,29 @@ void MembershipBuilder::add_record(const OpenSpan& span, const OpenRecord& recor
     merged.job_name = std::max(merged.job_name, scope.job_name);
     if (scope.run_id != 0 && !scope.job_name.empty()) run_ids_by_job_[scope.job_name].insert(scope.run_id);
   }
+}
+
+uint64_t MembershipBuilder::count_nodes() const {
+  return std::transform_reduce(nodes_.begin(), nodes_.end(), uint64_t{0}, std::plus(),
+                               [](const NodeRuns& entry) { return uint64_t{entry.node_count}; });
+}
+
+bool MembershipBuilder::has_unique_ranks(const std::string& job_name) const {
+  const auto is_ambiguous = [](const auto& absence) { return absence.second.cause.code == ENOTUNIQ; };
+  return !has_contestable_claim_ && nodes_by_resolved_job_.size() == 1 &&
+         nodes_by_resolved_job_.contains(job_name) && history_.get_ambiguous_ranks(job_name).ranks.empty() &&
+         node_failures_.empty() && std::ranges::none_of(absences_, is_ambiguous);
+}
+
+RangeSet MembershipBuilder::find_unproven_ranks(const std::string& job_name, RangeSet ranks) const {
+  // "Not found" needs the response of every node.
+  if (nodes_.empty() || !has_unique_ranks(job_name)) return ranks;
+  if (const auto scopes = scopes_.find(0); scopes != scopes_.end()) {
+    const auto scope = scopes->second.find("");
+    if (scope != scopes->second.end() && scope->second.is_size_known)
+      ranks.erase_range(scope->second.job_size, UINT64_MAX);
+  }
+  return ranks - claims_.find_sole_ranks(job_name);
 }
 
 void MembershipBuilder::append_node_failures(std::vector<Failure>& failures) const {
@@ -186,7 +210,7 @@ Result<Membership> MembershipBuilder::build_membership(const Path& path, const R
   }
   if (!removed_indexes->empty())
     *membership = select_indexes(*membership, RangeSet::from_range(0, names.size()) - *removed_indexes);
-  apply_earlier_job_sizes(targets.undecided.missing_nodes.count > 0);
+  apply_earlier_job_sizes(targets.undecided.missing_nodes.count > 0 || targets.is_pruned);
   membership->survey = std::move(survey);
   const auto missing = find_missing_members(path, membership->table.names);
   if (!missing) return forward_error(missing);

@@ -15,7 +15,8 @@ namespace tgfs {
 struct OpenTargets {
   uint64_t count = 0;
   RangeSet answering_nodes;
-  Undecided undecided;  // Names the others.
+  Undecided undecided;     // Names the others.
+  bool is_pruned = false;  // `count` includes nodes that were not asked, because they have no selected rank.
 };
 
 class MembershipBuilder {
@@ -28,12 +29,22 @@ class MembershipBuilder {
   // Call it once. Two members can have one name; see `qualify_duplicates`.
   Result<Membership> build_membership(const Path& path, const Roster& roster, OpenTargets targets);
 
+  // Whether the records so far are of the job with the listed name `job_name`, whose launcher starts each
+  // rank once, and of which no rank is ambiguous.
+  bool has_unique_ranks(const std::string& job_name) const;
+  // Returns those of `ranks` that a node without a record may have.
+  RangeSet find_unproven_ranks(const std::string& job_name, RangeSet ranks) const;
+  // Call it after `build_membership`.
+  RankClaims take_claims() { return std::move(claims_); }
+
   WriteAccess get_write_access() const { return write_access_; }
   // See OpenRecord::is_exclusive.
   bool is_exclusive() const { return is_exclusive_; }
   uint64_t count_storage_bytes() const {
     return (runs_.size() + excluded_.size()) * sizeof(NameRun) + claims_.count_storage_bytes();
   }
+  // Returns the number of nodes that have members.
+  uint64_t count_nodes() const;
   bool has_excluded_match() const { return !excluded_.empty(); }
   // Appends the nodes that have failed, but have sent a record for their claims. Its cause has no names.
   void append_node_failures(std::vector<Failure>& failures) const;
@@ -94,6 +105,7 @@ class MembershipBuilder {
   WriteAccess write_access_ = WriteAccess::kNone;
   bool is_exclusive_ = true;
   bool is_contestable_ = false;
+  bool has_contestable_claim_ = false;
 };
 
 // Renames each member whose name occurs more than once to `NODE/NAME`.

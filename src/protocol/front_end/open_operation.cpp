@@ -2,6 +2,8 @@
 
 #include "protocol/front_end/membership_builder.h"
 #include "protocol/front_end/missing_nodes.h"
+#include "protocol/front_end/pruned_exchange.h"
+#include "protocol/front_end/rank_selection.h"
 #include "protocol/front_end/selector_split.h"
 #include "protocol/front_end/targets.h"
 
@@ -16,6 +18,7 @@ struct OpenContext {
   SharedReservation memory;
   std::shared_ptr<MemoryBudget> fallback_budget;
   Status memory_status;
+  uint64_t pruned_node_count = 0;  // They are not in `targets`.
 
   Status add_records(std::string_view state) {
     if (!builder) return {};
@@ -67,10 +70,10 @@ Result<Membership> finish_open(OpenContext& context, const Roster& roster, Cover
   if (coverage.violation) return tl::unexpected(*coverage.violation);
   if (!context.memory_status) return forward_error(context.memory_status);
   context.builder->append_node_failures(coverage.failures);
-  auto membership =
-      context.builder->build_membership(context.path, roster,
-                                        {context.targets.size(), find_answering_nodes(coverage),
-                                         find_missing_nodes(roster, context.targets, coverage)});
+  auto membership = context.builder->build_membership(
+      context.path, roster,
+      {context.targets.size() + context.pruned_node_count, find_answering_nodes(coverage),
+       find_missing_nodes(roster, context.targets, coverage), context.pruned_node_count > 0});
   if (!membership) return membership;
   if (membership->nodes.empty()) {
     if (auto refusal = find_refusal(roster, context.targets, coverage)) return tl::unexpected(*refusal);
@@ -120,27 +123,56 @@ void start_split_open(Coordinator& coordinator, const std::shared_ptr<SelectorSp
   coordinator.start_exchange(std::move(query));
 }
 
+RangeSet find_unproven_ranks(const OpenContext& context) {
+  const RangeSet ranks = find_selected_ranks(context.path).value();
+  return context.builder ? context.builder->find_unproven_ranks(context.path.components[1].text, ranks)
+                         : ranks;
+}
+
+// As `finish_open`, and tells `locator` what the open has shown.
+Result<Membership> finish_located_open(OpenContext& context, JobLocator& locator, TimePoint start_time,
+                                       const Roster& roster, const Coverage& coverage) {
+  if (!context.builder) return finish_open(context, roster, coverage);
+  const bool has_unique_ranks = context.builder->has_unique_ranks(context.path.components[1].text);
+  // The proof takes as long as the search for ambiguous ranks, and gains nothing for most of a session.
+  const uint64_t node_count = context.builder->count_nodes();
+  std::optional<RangeSet> unproven_ranks;
+  if (locator.is_worth_pruning(node_count))
+    unproven_ranks = context.pruned_node_count > 0 ? RangeSet() : find_unproven_ranks(context);
+  auto membership = finish_open(context, roster, coverage);
+  if (unproven_ranks) locator.record_proof(context.path, *unproven_ranks);
+  if (!membership) return membership;
+  locator.record_claims(context.path, start_time, find_answering_nodes(coverage),
+                        context.builder->take_claims(), has_unique_ranks);
+  if (unproven_ranks && unproven_ranks->empty()) locator.renew_leases(context.path, node_count);
+  return membership;
+}
+
 }  // namespace
 
 void start_open(Coordinator& coordinator, JobHistory& history, const OpenParameters& parameters,
                 Callback<OpenedGroup> on_done) {
-  const auto& [path, mode, first_read, budget, fallback_budget] = parameters;
+  const auto& [path, mode, first_read, budget, fallback_budget, job_locator] = parameters;
+  JobLocator* const locator = find_selected_ranks(path) ? job_locator : nullptr;
   const MemoryUse memory_use = mode ? choose_memory_use(path, *mode) : MemoryUse::kAny;
   const auto context = std::make_shared<OpenContext>(
       OpenContext{path, mode, select_targets(coordinator.get_roster(), path), MembershipBuilder(history),
                   std::make_shared<MemoryReservation>(budget, memory_use), fallback_budget});
   const uint64_t number = coordinator.begin_operation();
   coordinator.add_group(number);
-  auto report_group = [&coordinator, &history, context, number,
+  auto report_group = [&coordinator, &history, locator, context, number, start_time = coordinator.get_time(),
                        on_done = std::move(on_done)](const Coverage& coverage) {
     // Invariant: the membership is built once, from the replies so far. A node that answers later holds its
     // matches until the close, but is no target of the group's operations.
     coordinator.end_operation(number);
-    auto membership = finish_open(*context, coordinator.get_roster(), coverage);
+    const Roster& roster = coordinator.get_roster();
+    auto membership = locator != nullptr
+                          ? finish_located_open(*context, *locator, start_time, roster, coverage)
+                          : finish_open(*context, roster, coverage);
     const WriteAccess access = membership ? context->builder->get_write_access() : WriteAccess::kNone;
     const bool is_exclusive = membership && context->builder->is_exclusive();
     context->release_builder();
-    coordinator.save_job_history(history.encode_jobs(coordinator.get_roster()));
+    coordinator.save_job_history(history.encode_jobs(roster));
     if (membership) return on_done(OpenedGroup{number, std::move(*membership), access, is_exclusive});
     coordinator.remove_group(number);
     on_done(forward_error(membership));
@@ -161,9 +193,23 @@ void start_open(Coordinator& coordinator, JobHistory& history, const OpenParamet
   if (const auto index = find_long_selector(node_path)) {
     start_split_open(coordinator, std::make_shared<SelectorSplitter>(std::move(node_path), *index),
                      std::move(open));
-  } else {
-    coordinator.start_exchange(std::move(open));
+    return;
   }
+  // A group that takes writes, as one of directories does, relies on no lease.
+  const bool may_prune = locator != nullptr && mode.value_or(OpenMode::kRead) == OpenMode::kRead &&
+                         !path.options.needs_job_names();
+  const auto nodes = may_prune ? locator->find_nodes(path) : std::nullopt;
+  if (!nodes) {
+    coordinator.start_exchange(std::move(open));
+    return;
+  }
+  start_pruned_exchange(coordinator, std::move(open), *nodes, [context, locator, nodes = *nodes] {
+    if (!find_unproven_ranks(*context).empty()) return false;
+    context->pruned_node_count = context->targets.size() - nodes.size();
+    context->targets = nodes;
+    locator->count_pruned_open();
+    return true;
+  });
 }
 
 }  // namespace tgfs

@@ -4,6 +4,7 @@
 #include "protocol/front_end/first_read.h"
 #include "protocol/front_end/group_service.h"
 #include "protocol/front_end/job_history.h"
+#include "protocol/front_end/job_locator.h"
 #include "protocol/front_end/membership.h"
 #include "protocol/overlay/coordinator.h"
 
@@ -23,6 +24,7 @@ struct OpenParameters {
   std::shared_ptr<FirstRead> first_read;  // If set, the open carries it and adds its results.
   std::shared_ptr<MemoryBudget> budget;
   std::shared_ptr<MemoryBudget> fallback_budget;  // If set, takes what `budget` refuses.
+  JobLocator* locator = nullptr;                  // If set, an open for reading may ask only some nodes.
 };
 
 void start_open(Coordinator& coordinator, JobHistory& history, const OpenParameters& parameters,

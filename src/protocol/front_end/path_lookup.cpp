@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/front_end/missing_nodes.h"
+#include "protocol/front_end/rank_selection.h"
 #include "protocol/front_end/selector_split.h"
 #include "protocol/front_end/targets.h"
 #include "protocol/overlay/layout.h"
@@ -266,7 +267,8 @@ void PathLookup::query_nodes(const Path& path, const Path& node_path, bool is_li
 
 void PathLookup::resolve_path(Path path, Duration timeout, Callback<OpenedGroup> on_done) {
   path.options = {.timeout = timeout, .where = path.options.where};
-  start_open(coordinator_, history_, {.path = path, .budget = budget_}, std::move(on_done));
+  start_open(coordinator_, history_, {.path = path, .budget = budget_, .locator = &locator_},
+             std::move(on_done));
 }
 
 void PathLookup::stat_path(const Path& path, Callback<FileStatus> on_done) {
@@ -298,11 +300,13 @@ void PathLookup::list_member_directory(const Path& path, const Members& members,
 void PathLookup::query_status(const Path& path, const Path& node_path, const RangeSet& targets,
                               const Members& members, Callback<FileStatus> on_done) {
   const Digest key = compute_digest(format_components(path));
-  const Callback<Answer> report_status = [this, path, key,
+  const bool is_rank = !members.membership && path.get_selector_count() == 0 && find_selected_ranks(path);
+  const Callback<Answer> report_status = [this, path, key, is_rank,
                                           on_done = std::move(on_done)](const Result<Answer>& answer) {
     if (!answer) return on_done(forward_error(answer));
     if (hints_.size() >= kMaxHintCount) hints_.clear();
     hints_[key] = answer->entries.front().node;
+    if (is_rank) locator_.renew_leases(path, /*node_count=*/1);
     on_done(combine_statuses(path, answer->entries, answer->undecided));
   };
   const Deadlines deadlines = coordinator_.compute_deadlines(path.options.timeout);
@@ -313,14 +317,19 @@ void PathLookup::query_status(const Path& path, const Path& node_path, const Ran
   const auto hint = hints_.find(key);
   const uint64_t first_node =
       hint != hints_.end() && live_targets.contains(hint->second) ? hint->second : live_targets.front();
-  query_nodes(path, node_path, false, RangeSet::from_value(first_node),
-              coordinator_.compute_deadlines(std::min(kHintTimeout, path.options.timeout / 4)), members,
-              [this, path, node_path, targets, deadlines, members, report_status](Result<Answer> answer) {
-                // Invariant: a hint can save a round trip, but cannot change the answer. One node cannot
-                // prove that a path is absent, or that no other node has the file.
-                if (answer && is_conclusive(path, answer->entries)) return report_status(std::move(answer));
-                query_nodes(path, node_path, false, targets, deadlines, members, report_status);
-              });
+  const RangeSet rank_nodes =
+      is_rank ? locator_.find_nodes(path).value_or(RangeSet()) & live_targets : RangeSet();
+  const bool is_located = !rank_nodes.empty() && locator_.has_unique_ranks(path);
+  query_nodes(
+      path, node_path, false, is_located ? rank_nodes : RangeSet::from_value(first_node),
+      coordinator_.compute_deadlines(std::min(kHintTimeout, path.options.timeout / 4)), members,
+      [this, path, node_path, targets, deadlines, members, is_located, report_status](Result<Answer> answer) {
+        // Invariant: a hint can save a round trip, but cannot change the answer. One node cannot
+        // prove that a path is absent, or that no other node has the file, except by a lease.
+        if (answer && (is_located || is_conclusive(path, answer->entries)))
+          return report_status(std::move(answer));
+        query_nodes(path, node_path, false, targets, deadlines, members, report_status);
+      });
 }
 
 void PathLookup::list_directory(const Path& path, Callback<Listing> on_done) {

@@ -18,8 +18,9 @@ class PathLookup {
     bool is_exclusive = true;     // As in OpenRecord.
   };
 
-  PathLookup(Coordinator& coordinator, JobHistory& history, std::shared_ptr<MemoryBudget> budget)
-      : coordinator_(coordinator), history_(history), budget_(std::move(budget)) {}
+  PathLookup(Coordinator& coordinator, JobHistory& history, JobLocator& locator,
+             std::shared_ptr<MemoryBudget> budget)
+      : coordinator_(coordinator), history_(history), locator_(locator), budget_(std::move(budget)) {}
 
   // Asks one node first, so that the lookups before an open do not each cost a round trip to every node.
   void stat_path(const Path& path, Callback<FileStatus> on_done);
@@ -29,6 +30,9 @@ class PathLookup {
   void stat_member_path(const Path& path, const Members& members, Callback<FileStatus> on_done);
   void list_member_directory(const Path& path, const Members& members, Callback<Listing> on_done);
 
+  // Resolves `path` as an open does, within `timeout`. The receiver removes the group.
+  void resolve_path(Path path, Duration timeout, Callback<OpenedGroup> on_done);
+
  private:
   struct Answer {
     std::vector<ListingEntry> entries;
@@ -37,8 +41,6 @@ class PathLookup {
 
   struct Query;
 
-  // Resolves `path` as an open does, within `timeout`. The receiver removes the group.
-  void resolve_path(Path path, Duration timeout, Callback<OpenedGroup> on_done);
   // `node_path` is what the nodes walk: with `members`, it starts at each of them. A stat ends at the first
   // answer that no other node could change, or else a quarter of the timeout after its first answer.
   void query_nodes(const Path& path, const Path& node_path, bool is_listing, const RangeSet& targets,
@@ -50,6 +52,7 @@ class PathLookup {
 
   Coordinator& coordinator_;
   JobHistory& history_;
+  JobLocator& locator_;
   std::shared_ptr<MemoryBudget> budget_;
   std::unordered_map<Digest, NodeId, DigestHash> hints_;  // By path: the node that last had it.
 };

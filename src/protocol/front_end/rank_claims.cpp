@@ -32,7 +32,7 @@ bool RankClaims::has_claim(const QualifiedRank& rank) const {
 }
 
 // The ranks of a span are a grid of nodes and positions. In a block or cyclic placement, it has few ranges.
-RangeSet RankClaims::find_duplicate_ranks(const Runs& runs) {
+std::vector<Range> RankClaims::list_rank_ranges(const Runs& runs) {
   std::vector<Range> ranges;
   for (const auto& [span, base, run] : runs) {
     if (run.is_repeated) continue;
@@ -49,6 +49,10 @@ RangeSet RankClaims::find_duplicate_ranks(const Runs& runs) {
     }
   }
   std::ranges::sort(ranges, {}, &Range::begin);
+  return ranges;
+}
+
+RangeSet RankClaims::find_duplicate_ranks(std::span<const Range> ranges) {
   RangeSet duplicates;
   uint64_t end = 0;
   for (const Range& range : ranges) {
@@ -56,6 +60,39 @@ RangeSet RankClaims::find_duplicate_ranks(const Runs& runs) {
     end = std::max(end, range.end);
   }
   return duplicates;
+}
+
+RangeSet RankClaims::find_sole_ranks(const std::string& job_name) const {
+  const auto job = runs_by_job_.find(job_name);
+  if (job == runs_by_job_.end()) return {};
+  const std::vector<Range> ranges = list_rank_ranges(job->second);
+  RangeSet ranks;
+  for (const Range& range : ranges) ranks.insert_range(range.begin, range.end);
+  return ranks - find_duplicate_ranks(ranges);
+}
+
+RangeSet RankClaims::find_nodes(const RangeSet& ranks) const {
+  if (ranks.empty()) return {};
+  const Range bounds{ranks.front(), ranks.get_ranges().back().end};
+  std::vector<NodeId> nodes;
+  for (const auto& [job_name, runs] : runs_by_job_) {
+    for (const auto& [span, base, run] : runs) {
+      for (uint32_t offset = 0; offset < span.node_count; ++offset) {
+        const uint64_t first = run.get_rank(base + offset * span.number_step, 0);
+        const uint64_t last = first + uint64_t{run.rank_count - 1} * run.stride;
+        if (last < bounds.begin || first >= bounds.end) continue;
+        const auto has_rank = [&, stride = run.stride](const Range& range) {
+          const uint64_t distance = std::max(range.begin, first) - first;
+          return first + (distance + stride - 1) / stride * stride < std::min(range.end, last + 1);
+        };
+        if (std::ranges::any_of(ranks.get_ranges(), has_rank)) nodes.push_back(span.first_node + offset);
+      }
+    }
+  }
+  std::ranges::sort(nodes);
+  RangeSet set;
+  for (const NodeId node : nodes) set.insert(node);
+  return set;
 }
 
 // Invariant: no process stands for a rank that another one claims too, even one that `where` rejected. Two
@@ -67,7 +104,7 @@ std::vector<RankConflict> RankClaims::find_conflicts(const Membership& membershi
   RankConflict earlier{
       .cause = {ENOTUNIQ, "ambiguous: a missing node also claimed the rank in its last answer"}};
   for (const auto& [job_name, runs] : runs_by_job_) {
-    const RangeSet duplicates = find_duplicate_ranks(runs);
+    const RangeSet duplicates = find_duplicate_ranks(list_rank_ranges(runs));
     const AmbiguousRanks known = history.get_ambiguous_ranks(job_name);
     if (duplicates.empty() && known.ranks.empty()) continue;
     const RangeSet silent_nodes = (known.nodes & roster.get_nodes()) - answering_nodes;

@@ -18,6 +18,10 @@ class RankClaims {
   // `base` is that of the first node of `span`; see ClaimRun.
   void add_claims(const OpenSpan& span, uint64_t base, std::span<const JobClaims> claims);
   bool has_claim(const QualifiedRank& rank) const;
+  // Returns the ranks of `job_name` that exactly one node claims.
+  RangeSet find_sole_ranks(const std::string& job_name) const;
+  // Returns the nodes that claim one of `ranks`, of any job.
+  RangeSet find_nodes(const RangeSet& ranks) const;
   uint64_t count_storage_bytes() const { return run_count_ * sizeof(SpanRun); }
 
   // A rank is ambiguous from the time that two nodes claim it until each of them has answered without the
@@ -36,7 +40,9 @@ class RankClaims {
   // Calls `visit` with the rank, the node and the indexes among the node's members of each claim.
   template <typename Visitor>
   static void for_each_claim(const Runs& runs, const Visitor& visit);
-  static RangeSet find_duplicate_ranks(const Runs& runs);
+  // Returns the claimed ranks as ranges that can overlap, sorted by their start.
+  static std::vector<Range> list_rank_ranges(const Runs& runs);
+  static RangeSet find_duplicate_ranks(std::span<const Range> ranges);
 
   std::map<std::string, Runs> runs_by_job_;
   uint64_t run_count_ = 0;

@@ -168,23 +168,29 @@ const NodeServer::LedgerEntry* NodeServer::find_entry(OperationId id) const {
   return position == ledger_.end() ? nullptr : &position->second;
 }
 
+const RetainedContent* NodeServer::find_content(LedgerEntry& entry, const Digest& digest) {
+  if (!entry.result) return nullptr;
+  std::vector<RetainedContent>& retained = entry.result->retained;
+  if (!std::exchange(entry.has_sorted_contents, true))
+    std::ranges::sort(retained, {}, &RetainedContent::digest);
+  const auto content = std::ranges::lower_bound(retained, digest, {}, &RetainedContent::digest);
+  return content != retained.end() && content->digest == digest ? &*content : nullptr;
+}
+
+// A read that took this node's state from a batch fetches the contents of that operation.
 Result<NodeResult> NodeServer::fetch_contents(OperationId id, std::string_view requests) {
-  const auto position = ledger_.find(id);
-  if (position == ledger_.end() || !position->second.result) {
-    return make_error(ESTALE, "the node server restarted during the read");
-  }
-  std::vector<RetainedContent>& retained = position->second.result->retained;
-  std::ranges::sort(retained, {}, &RetainedContent::digest);
+  auto holder = ledger_.find(id);
   return catch_decode_error([&]() -> Result<NodeResult> {
     std::string parts;
     std::string_view previous;
     for (ByteReader reader(requests); reader.get_remaining_size() > 0;) {
       ContentRequest request;
       reader.read(request);
-      const auto content = std::ranges::lower_bound(retained, request.digest, {}, &RetainedContent::digest);
-      if (content == retained.end() || content->digest != request.digest) {
-        return make_error(EBADMSG, "the read has no content with the requested digest");
-      }
+      const RetainedContent* content =
+          holder != ledger_.end() ? find_content(holder->second, request.digest) : nullptr;
+      for (auto next = ledger_.begin(); content == nullptr && next != ledger_.end(); holder = next++)
+        content = find_content(next->second, request.digest);
+      if (content == nullptr) return make_error(ESTALE, "the node server restarted during the read");
       const Bytes part = select_range(content->bytes, {request.offset, request.length});
       append_content_part(parts, {request.slot_index, request.offset, part.view},
                           std::exchange(previous, part.view));

@@ -33,6 +33,7 @@ class NodeServer final : public ChildDaemon, private NodeResultHandler {
     uint32_t max_attached_bytes = 0;         // Of a first read.
     std::optional<TimePoint> hold_deadline;  // Set while an open's reply waits for its first read.
     std::optional<FirstReadRequest> first_read;
+    bool has_sorted_contents = false;
   };
 
   void handle_request(LinkId link, Request& request, Operation& operation) override;
@@ -46,6 +47,7 @@ class NodeServer final : public ChildDaemon, private NodeResultHandler {
   void start_operation(const OperationContext& context, OperationBody& body);
   void start_first_read(const OperationContext& open_context, LedgerEntry& open, FirstReadRequest& request);
   void finish_operation(const OperationContext& context, Result<NodeResult>&& result) override;
+  static const RetainedContent* find_content(LedgerEntry& entry, const Digest& digest);
   Result<NodeResult> fetch_contents(OperationId id, std::string_view requests);
   void reply_to_waiting_attempts(OperationId id);
   const LedgerEntry* find_entry(OperationId id) const;

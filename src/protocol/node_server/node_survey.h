@@ -9,7 +9,12 @@ namespace tgfs {
 
 inline constexpr std::string_view kSurveyFileName = "status";
 
-Result<std::vector<std::string>> list_job_names(Entry& root, Blocking blocking);
+inline bool surveys_states(SurveyKind kind) {
+  return kind == SurveyKind::kStates || kind == SurveyKind::kJobsAndStates;
+}
+
+// Returns the names that `kind` asks for, if any.
+Result<std::vector<std::string>> list_job_names(Entry& root, SurveyKind kind, Blocking blocking);
 
 // Passes the indexes of those `status_files` whose processes are stopped, or nothing if one is slow, so that
 // no member delays the open.

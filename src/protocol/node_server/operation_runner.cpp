@@ -138,12 +138,12 @@ void OperationRunner::run_operation(const OperationContext& context, const OpenO
   const std::string_view path_text = context.argument.empty() ? operation.path : context.argument;
   auto predicate = operation.where.empty() ? Predicate{} : parse_predicate(operation.where);
   if (!predicate) return resources_.handler.finish_operation(context, forward_error(predicate));
-  if (operation.survey_kind == SurveyKind::kJobsAndStates) predicate->file_name = kSurveyFileName;
+  if (surveys_states(operation.survey_kind)) predicate->file_name = kSurveyFileName;
   const ExpansionOptions options{operation.mode, predicate->file_name, operation.memory_use,
                                  operation.lists_names_only};
   using JobNames = std::vector<std::string>;
   const auto list_jobs = [survey_kind = operation.survey_kind](Entry& root, Blocking blocking) {
-    return survey_kind == SurveyKind::kNone ? JobNames() : list_job_names(root, blocking);
+    return list_job_names(root, survey_kind, blocking);
   };
   if (const auto item = expansions_.find_item(*tree_->root, context.node, path_text, options)) {
     if (auto names = list_jobs(*tree_->root, Blocking::kForbidden))

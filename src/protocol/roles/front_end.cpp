@@ -20,7 +20,7 @@ class FrontEndMachine final : public FrontEnd {
                      std::move(roster), std::move(front_end_config.save_roster),
                      std::move(front_end_config.check_join)),
         groups_(environment, coordinator_, std::move(config.plugins), config.budget,
-                front_end_config.run_tasks),
+                front_end_config.run_tasks, front_end_config.load_limits),
         queries_(environment, coordinator_, config.budget) {
     coordinator_.set_restart_operation_number(front_end_config.start_time_us);
     coordinator_.set_query_handler(std::bind_front(&QueryBroker::handle_request, &queries_));
@@ -67,6 +67,7 @@ class FrontEndMachine final : public FrontEnd {
                               coordinator_.get_roster().count_daemons(role, health));
     }
     std::ranges::move(coordinator_.get_counters(), std::back_inserter(counters));
+    std::ranges::move(groups_.get_counters(), std::back_inserter(counters));
     std::ranges::move(queries_.get_counters(), std::back_inserter(counters));
     return counters;
   }

@@ -14,6 +14,7 @@
 #include "base/common/environment.h"
 #include "base/common/stop_policy.h"
 #include "protocol/front_end/group_service.h"
+#include "protocol/front_end/load_limits.h"
 #include "protocol/overlay/daemon_config.h"
 #include "protocol/overlay/roster.h"
 #include "provider/entry/entry.h"
@@ -40,6 +41,7 @@ struct FrontEndConfig {
   int64_t max_unrecorded_node_count = -1;                         // See Roster.
   std::function<Status(const DaemonIdentity&)> check_join;        // Optional. An error refuses the daemon.
   ParallelRunner run_tasks = run_serially;                        // For large results.
+  LoadLimits load_limits;
 };
 
 class FrontEnd : public StateMachine, public SessionService {

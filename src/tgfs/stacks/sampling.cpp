@@ -77,8 +77,9 @@ Result<client::File> open_stacks(client::Session& session, const Options& option
   progress.show_text("opening the job");
   // With `--stop` or several samples, the report shows the states at its end.
   const bool needs_states = options.format != "folded" && !options.stops_job && options.sample_count == 1;
-  return session.open_file(make_stack_path(options, options.format_selection(options.ranks)),
-                           O_RDONLY | TGFS_O_READ_AT_OPEN | (needs_states ? kSurveyStatesFlag : survey_flag));
+  return session.open_file(
+      make_stack_path(options, options.format_selection(options.ranks)),
+      O_RDONLY | TGFS_O_READ_AT_OPEN | survey_flag | (needs_states ? kSurveyStatesFlag : 0));
 }
 
 Result<Report> sample_job(client::Session& session, const Options& options, client::File& file) {

@@ -16,6 +16,12 @@ constexpr size_t kMaxLoggedPathBytes = 512;
 // Only this many open files of a client may use the last of a budget.
 constexpr size_t kMaxReserveFileCount = 4;
 
+SurveyKind get_survey_kind(int flags) {
+  const bool has_jobs = (flags & kSurveyJobsFlag) != 0;
+  if ((flags & kSurveyStatesFlag) != 0) return has_jobs ? SurveyKind::kJobsAndStates : SurveyKind::kStates;
+  return has_jobs ? SurveyKind::kJobs : SurveyKind::kNone;
+}
+
 // The root, and its file `log`: the front end's own log.
 class RootDirectory final : public Subtree {
  public:
@@ -179,9 +185,8 @@ void FileSystem::open_file(std::string_view path, int flags, Callback<OpenFilePo
     route->memory = std::move(*memory);
   }
   route->path.options.is_read_at_open = (flags & kReadAtOpenFlag) != 0;
-  if ((flags & (kSurveyJobsFlag | kSurveyStatesFlag)) != 0 && route->path.options.where.empty())
-    route->path.options.survey_kind =
-        (flags & kSurveyStatesFlag) != 0 ? SurveyKind::kJobsAndStates : SurveyKind::kJobs;
+  route->path.options.client_id = client_id;
+  if (route->path.options.where.empty()) route->path.options.survey_kind = get_survey_kind(flags);
   route->subtree->open_file(route->path, flags, pass_reservation(route->memory, std::move(on_done)));
 }
 

@@ -15,6 +15,12 @@ class RaceTest : public testing::Test {
   static constexpr HostIndex kNode0 = 7;
   static constexpr HostIndex kNode1 = 8;
 
+  explicit RaceTest(const LoadLimits& limits = {})
+      : cluster_(scheduler_, {.model = {.node_count = 8, .rank_count = 16},
+                              .relay_count = 6,
+                              .has_preferred_parents = true,
+                              .load_limits = limits}) {}
+
   void SetUp() override {
     // Each test states the exact outcomes, in place of the Checker's rule for healthy members.
     recorder_.get_history().impaired_until = kNever;
@@ -45,6 +51,11 @@ class RaceTest : public testing::Test {
     return wait_for_result(operation).return_time - operation.issue_time;
   }
 
+  uint64_t get_counter(std::string_view name) {
+    const Counters counters = cluster_.get_front_end().get_counters();
+    return std::ranges::find(counters, name, &Counters::value_type::first)->second;
+  }
+
   ModelProcess& get_process(uint32_t rank) { return model_.get_latest_process(rank); }
   void pause_daemon(HostIndex host) { cluster_.get_daemon(host).pause(); }
   void resume_daemon(HostIndex host) { cluster_.get_daemon(host).resume(); }
@@ -54,9 +65,7 @@ class RaceTest : public testing::Test {
   }
 
   Scheduler scheduler_{/*seed=*/1, /*is_tracing=*/false};
-  Cluster cluster_{
-      scheduler_,
-      {.model = {.node_count = 8, .rank_count = 16}, .relay_count = 6, .has_preferred_parents = true}};
+  Cluster cluster_;
   Recorder recorder_{scheduler_, cluster_};
   Model& model_ = cluster_.get_model();
   Network& network_ = cluster_.get_network();

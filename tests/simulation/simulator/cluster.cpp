@@ -156,7 +156,8 @@ std::unique_ptr<StateMachine> Cluster::create_state_machine(HostIndex host, Daem
         saved_record_ = update.record.value();
         ++roster_save_count_;
         return Status();
-      }};
+      },
+      .load_limits = options_.load_limits};
   for (uint32_t node = 0; options_.has_expected_nodes && node < options_.model.node_count; ++node)
     front_end_config.expected_nodes.push_back(get_node_name(node));
   auto front_end = create_front_end(environment, std::move(config), std::move(front_end_config)).value();

@@ -22,6 +22,7 @@ struct ClusterOptions {
   bool has_relayed_joins = false;
   bool has_expected_nodes = true;
   Timing timing;
+  LoadLimits load_limits;
 };
 
 // Host 0 has the front end. The relays follow, and then the node servers.

@@ -21,6 +21,7 @@ struct GroupSpec {
   Duration timeout = 5s;
   std::optional<uint64_t> max_bytes;
   bool is_read_at_open = false;
+  uint64_t client_id = 0;
 
   bool selects_rank(uint64_t rank) const { return rank >= ranks.begin && rank < ranks.end; }
 };

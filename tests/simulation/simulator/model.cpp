@@ -80,9 +80,13 @@ class Model::ProcessEntry final : public Entry {
 
 class Model::JobDirectory final : public Directory {
  public:
-  JobDirectory(Model& model, uint32_t node) : model_(model), node_(model.nodes_[node]) {}
+  JobDirectory(Model& model, uint32_t node) : model_(model), node_index_(node), node_(model.nodes_[node]) {}
 
-  Result<std::optional<JobRanks>> describe_job(Blocking /*blocking*/) override { return model_.job_ranks; }
+  Result<std::optional<JobRanks>> describe_job(Blocking /*blocking*/) override {
+    JobRanks ranks = model_.job_ranks;
+    if (model_.extra_claims.contains(node_index_)) ranks.absent_ranks = model_.extra_claims.at(node_index_);
+    return ranks;
+  }
 
   Result<EntryPointer> find_child(std::string_view name, Blocking /*blocking*/) override {
     const auto found = node_.live_processes.find(parse_numeric_name(name).value_or(UINT32_MAX));
@@ -99,6 +103,7 @@ class Model::JobDirectory final : public Directory {
 
  private:
   Model& model_;
+  uint32_t node_index_;
   const Node& node_;
 };
 

@@ -77,6 +77,7 @@ class Model {
 
   // What every node reports about the job.
   JobRanks job_ranks;
+  std::map<uint32_t, std::vector<AbsentRank>> extra_claims;  // By node: replaces `job_ranks.absent_ranks`.
   // Called before a write takes effect.
   std::function<void(const ModelProcess&, OperationIndex)> on_write = [](const ModelProcess&,
                                                                          OperationIndex) {};

@@ -11,6 +11,7 @@ void RandomClient::schedule_actions(TimePoint end_time, const std::function<void
                             (last_operation_->kind == OperationKind::kOpen || scheduler_.draw_percent(70));
     if (!is_waiting && cluster_.get_daemon(kFrontEndHost).is_running()) {
       run_action();
+      if (has_bursts_ && scheduler_.draw_percent(50)) open_burst();
       while (scheduler_.draw_percent(30)) issue_random_lookup(scheduler_, cluster_, recorder_.get_history());
       on_action();
     }
@@ -47,6 +48,28 @@ void RandomClient::run_action() {
   }
 }
 
+void RandomClient::open_burst() {
+  const GroupSpec common{.file = scheduler_.draw_one({"stack", "stack", "status"}),
+                         .timeout = scheduler_.draw_one<Duration>({400ms, 5s, 5s}),
+                         .is_read_at_open = scheduler_.draw_percent(30)};
+  const uint32_t rank_count = cluster_.get_options().model.rank_count;
+  for (size_t count = 2 + scheduler_.draw_below(8); count > 0; --count) {
+    GroupSpec spec = common;
+    spec.client_id = scheduler_.draw_below(3);
+    if (scheduler_.draw_percent(10)) spec.max_bytes = 2500;
+    if (scheduler_.draw_percent(85)) {
+      spec.ranks.begin = scheduler_.draw_below(rank_count);
+      spec.ranks.end = spec.ranks.begin + 1 + scheduler_.draw_below(rank_count - spec.ranks.begin);
+    }
+    scheduler_.schedule_after(scheduler_.draw_duration(1us, 1ms), [this, spec] {
+      if (!cluster_.get_daemon(kFrontEndHost).is_running()) return;
+      Operation& open = recorder_.open_group(spec);
+      open.on_return = [this, &group = *open.group] { schedule_read(group, 200us); };
+      groups_.push_back(open.group);
+    });
+  }
+}
+
 void RandomClient::repeat_open(const GroupSpec& spec) {
   while (scheduler_.draw_percent(60)) {
     scheduler_.schedule_after(scheduler_.draw_duration(1us, 20ms), [this, spec] {
@@ -68,8 +91,8 @@ void RandomClient::read_after_open(Operation& open) {
   open.on_return = [this, &group = *open.group] { schedule_read(group); };
 }
 
-void RandomClient::schedule_read(Group& group) {
-  scheduler_.schedule_after(scheduler_.draw_duration(10us, 20ms), [this, &group] {
+void RandomClient::schedule_read(Group& group, Duration max_delay) {
+  scheduler_.schedule_after(scheduler_.draw_duration(10us, max_delay), [this, &group] {
     if (recorder_.is_open(group) && cluster_.get_daemon(kFrontEndHost).is_running())
       last_operation_ = &recorder_.read_group(group);
   });

@@ -75,12 +75,16 @@ void check_recovery(Scheduler& scheduler, Cluster& cluster, Recorder& recorder) 
 
 }  // namespace
 
-RunResult run_seed(uint64_t seed, bool is_tracing) {
+RunResult run_seed(uint64_t seed, bool is_tracing, bool has_overload) {
   Scheduler scheduler(seed, is_tracing);
-  Cluster cluster(scheduler, draw_cluster_options(scheduler, seed));
+  ClusterOptions options = draw_cluster_options(scheduler, seed);
+  if (has_overload) options.load_limits = {scheduler.draw_one<uint64_t>({1, 32}), scheduler.draw_below(3), 1};
+  Cluster cluster(scheduler, options);
+  cluster.get_model().job_ranks.has_unique_ranks = has_overload && scheduler.draw_percent(80);
   Recorder recorder(scheduler, cluster);
   FaultInjector injector(scheduler, cluster, recorder.get_history());
-  std::vector<RandomClient> clients(1 + scheduler.draw_below(3), RandomClient(scheduler, cluster, recorder));
+  std::vector<RandomClient> clients(1 + scheduler.draw_below(3),
+                                    RandomClient(scheduler, cluster, recorder, has_overload));
   const uint32_t worker_percent = scheduler.draw_one({0, 30, 100});
   for (uint32_t rank = 0; rank < cluster.get_options().model.rank_count; ++rank) {
     cluster.get_model().get_latest_process(rank).needs_worker = scheduler.draw_percent(worker_percent);
@@ -94,6 +98,11 @@ RunResult run_seed(uint64_t seed, bool is_tracing) {
   }
 
   RunResult result{scheduler.get_violation(), {{"events", scheduler.get_event_count()}}};
+  if (has_overload && cluster.get_daemon(kFrontEndHost).is_alive()) {
+    for (const auto& [name, count] : cluster.get_front_end().get_counters()) {
+      if (name.ends_with("_calls") || name == "pruned_opens") result.counts[name] = count;
+    }
+  }
   for (const Operation& operation : recorder.get_history().operations) {
     ++result.counts["operations"];
     for (const auto& [member, outcome] : operation.outcomes) ++result.counts[outcome];

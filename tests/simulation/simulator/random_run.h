@@ -13,6 +13,8 @@ struct RunResult {
   std::map<std::string, uint64_t> counts;  // Of events, operations, and members by outcome.
 };
 
-RunResult run_seed(uint64_t seed, bool is_tracing);
+// `has_overload` adds bursts of calls with different selectors, and lowers the thresholds of admission and
+// pruning to the size of the cluster.
+RunResult run_seed(uint64_t seed, bool is_tracing, bool has_overload = false);
 
 }  // namespace tgfs::simulation

@@ -37,6 +37,7 @@ Operation& Recorder::open_group(const GroupSpec& spec) {
                            format_relative_path(spec);
   Path parsed_path = parse_path(path).value();
   parsed_path.options.is_read_at_open = spec.is_read_at_open;
+  parsed_path.options.client_id = spec.client_id;
   get_service().open_group(parsed_path, get_open_mode(spec),
                            [this, &operation](const Result<GroupHandle>& handle) {
                              record_return(operation);

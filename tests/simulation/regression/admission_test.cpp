@@ -1,0 +1,122 @@
+// Calls that wait for their admission, and batches of different selectors.
+#include "race_fixture.h"
+
+namespace tgfs::simulation {
+namespace {
+
+// A lane runs one operation at a time, and an operation of one node is small.
+class AdmissionTest : public RaceTest {
+ protected:
+  AdmissionTest() : RaceTest({.min_window_size = 1, .max_small_node_count = 1}) {}
+
+  // Occupies the lane of large reads for one round trip. No open can share it.
+  Operation& open_other_group(uint64_t client_id = 0) {
+    return recorder_.open_group(
+        {.file = "stack", .selects_nodes = true, .max_bytes = ++max_bytes_, .client_id = client_id});
+  }
+
+  std::vector<Group*> open_batch(const std::vector<Range>& selections) {
+    open_other_group();
+    std::vector<Operation*> opens;
+    for (const Range& ranks : selections)
+      opens.push_back(&recorder_.open_group({.file = "stack", .ranks = ranks}));
+    std::vector<Group*> groups;
+    for (Operation* open : opens) groups.push_back(wait_for_result(*open).group);
+    scheduler_.run_for(1s);
+    return groups;
+  }
+
+  std::vector<Operation*> read_batch(const std::vector<Group*>& groups) {
+    recorder_.open_group(
+        {.file = "stack", .filter = "sum", .selects_nodes = true, .max_bytes = ++max_bytes_});
+    scheduler_.run_for(1us);
+    std::vector<Operation*> reads;
+    for (Group* group : groups) reads.push_back(&recorder_.read_group(*group));
+    return reads;
+  }
+
+  uint64_t max_bytes_ = 1 << 20;
+};
+
+TEST_F(AdmissionTest, BatchSamplesEachSelectedRankOnce) {
+  const std::vector<Group*> groups = open_batch({{1, 8}, {5, 11}, {3, 6}});
+  const size_t earlier_count = get_process(5).reads.size();
+  const size_t unselected_count = get_process(11).reads.size();
+  const std::vector<Operation*> reads = read_batch(groups);
+  EXPECT_EQ(get_outcomes(*reads[0]), "ok=1-7");
+  EXPECT_EQ(get_outcomes(*reads[1]), "ok=5-10");
+  EXPECT_EQ(get_outcomes(*reads[2]), "ok=3-5");
+  EXPECT_EQ(get_process(5).reads.size() - earlier_count, 1 + get_process(11).reads.size() - unselected_count);
+}
+
+TEST_F(AdmissionTest, BatchFetchesContentsThatTheCacheLacks) {
+  const std::vector<Group*> groups = open_batch({{0, 8}, {4, 16}});
+  for (int index = 0; index < 10; ++index) model_.change_stacks();
+  const std::vector<Operation*> reads = read_batch(groups);
+  EXPECT_EQ(get_outcomes(*reads[0]), "ok=0-7");
+  EXPECT_EQ(get_outcomes(*reads[1]), "ok=4-15");
+  EXPECT_EQ(get_counter("pending_operations"), 0);
+}
+
+TEST_F(AdmissionTest, StuckRankCostsOnlyTheReadsThatSelectIt) {
+  const std::vector<Group*> groups = open_batch({{0, 5}, {5, 12}});
+  get_process(4).stuck_until = scheduler_.get_time() + 1min;
+  const std::vector<Operation*> reads = read_batch(groups);
+  EXPECT_EQ(get_outcomes(*reads[1]), "ok=5-11");
+  EXPECT_LT(get_latency(*reads[1]), 500ms);
+  EXPECT_EQ(get_outcomes(*reads[0]), "ok=0-3 timed_out=4");
+}
+
+TEST_F(AdmissionTest, AbsentRankMakesOnlyItsSelectorsPartial) {
+  model_.end_process(2);
+  model_.job_ranks.absent_ranks = {{2, {ESRCH, "rank 2 has exited"}}};
+  const std::vector<Group*> groups = open_batch({{0, 8}, {3, 8}, {2, 3}});
+  GroupService& service = cluster_.get_front_end().get_group_service();
+  const Undecided undecided = service.get_undecided(groups[0]->handle.value());
+  EXPECT_EQ(undecided.missing_members.names, "2");
+  ASSERT_EQ(undecided.causes.size(), 1);
+  EXPECT_EQ(undecided.causes.front().error.message, "rank 2 has exited");
+  EXPECT_TRUE(service.get_undecided(groups[1]->handle.value()).empty());
+  EXPECT_FALSE(groups[2]->handle);
+  EXPECT_EQ(get_counter("batched_calls"), 2);
+}
+
+TEST_F(AdmissionTest, ReadsOfStuckRanksKeepNoOtherWaiting) {
+  std::vector<Group*> groups;
+  for (int index = 0; index < 8; ++index) groups.push_back(wait_for_result(open_other_group()).group);
+  scheduler_.run_for(1s);
+  for (uint32_t rank = 0; rank < 16; rank += 2) get_process(rank).stuck_until = scheduler_.get_time() + 1min;
+  for (Group* group : groups) recorder_.read_group(*group);
+  EXPECT_LT(get_latency(open_other_group()), 1s);
+}
+
+TEST_F(AdmissionTest, ClientsTakeTurns) {
+  std::vector<Operation*> opens;
+  for (int index = 0; index < 20; ++index) opens.push_back(&open_other_group(/*client_id=*/1));
+  scheduler_.run_for(1us);
+  wait_for_result(open_other_group(/*client_id=*/2));
+  EXPECT_LE(std::ranges::count_if(opens, &Operation::has_returned), 2);
+  EXPECT_TRUE(wait_for_result(*opens.back()).group->handle);
+}
+
+TEST_F(AdmissionTest, WritesAndStatusPassWaitingReads) {
+  std::vector<Operation*> opens;
+  for (int index = 0; index < 40; ++index) opens.push_back(&open_other_group());
+  EXPECT_EQ(get_outcomes(recorder_.write_group(open_group())), "ok=0-15");
+  EXPECT_EQ(get_outcomes(recorder_.read_group(open_group({.file = "status"}))), "ok=0-15");
+  EXPECT_LT(std::ranges::count_if(opens, &Operation::has_returned), 10);
+}
+
+TEST_F(AdmissionTest, OverloadEndsACallByItsDeadline) {
+  Group& group = open_group({.file = "stack", .timeout = 20ms});
+  scheduler_.run_for(1s);
+  for (int index = 0; index < 200; ++index) open_other_group();
+  scheduler_.run_for(1us);
+  const Operation& open = recorder_.open_group({.file = "stack", .timeout = 20ms});
+  EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "timed_out=0-15");
+  EXPECT_FALSE(wait_for_result(open).group->handle);
+  EXPECT_EQ(get_counter("refused_calls"), 2);
+}
+
+}  // namespace
+}  // namespace tgfs::simulation
