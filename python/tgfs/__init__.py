@@ -6,13 +6,14 @@
 """
 
 from tgfs._files import File, Group, WriteError
-from tgfs._results import ContentClass, Entry, Listing, MemberError, Outcomes, Result, Status, TreeNode
+from tgfs._results import ContentClass, Entry, Event, Listing, MemberError, Outcomes, Result, Status, TreeNode
 from tgfs._session import Session
 from tgfs._sets import Name, NameSet
 
 __all__ = [
     "ContentClass",
     "Entry",
+    "Event",
     "File",
     "Group",
     "Listing",

@@ -5,7 +5,7 @@ import json
 from dataclasses import dataclass, fields
 from typing import Any, NamedTuple
 
-from tgfs._sets import NameSet
+from tgfs._sets import Name, NameSet
 
 _MAX_SUMMARY_LENGTH = 60
 
@@ -63,11 +63,26 @@ class TreeNode:
 
 
 @dataclass(frozen=True)
+class Event:
+    """An event of `members`, such as the `kind` "killed" with the `detail` "SIGSEGV".
+
+    `first_member` had it first, at `first_time` seconds since the epoch on its host.
+    """
+
+    kind: str
+    detail: str
+    members: NameSet
+    first_member: Name
+    first_time: float
+
+
+@dataclass(frozen=True)
 class Result:
     """The result of a read, or the report of a write.
 
     `data` is the filter's output, computed from `members.ok`: ContentClass objects for `classes`, TreeNode
-    objects for `tree`, and otherwise parsed JSON in which each "members" is a NameSet.
+    objects for `tree`, Event objects for `events`, and otherwise parsed JSON in which each "members" is a
+    NameSet.
     """
 
     operation: int
@@ -92,6 +107,10 @@ class Result:
     @property
     def tree(self) -> list[TreeNode]:
         return list(self._get_data("tree"))
+
+    @property
+    def events(self) -> list[Event]:
+        return list(self._get_data("events"))
 
     @property
     def value(self) -> int | float | None:
@@ -162,6 +181,8 @@ def parse_result(text: bytes) -> Result:
         data = [
             TreeNode(item["frame"], item["parent"], item["count"], item["members"]) for item in data or ()
         ]
+    elif filter_name == "events":
+        data = [Event(**item | {"first_member": min(NameSet(item["first_member"]))}) for item in data]
     return Result(
         operation=report["operation"],
         is_complete=report["status"] == "complete",

@@ -18,6 +18,8 @@ using Kind = ControlCommand::Kind;
 
 constexpr std::string_view kWhiteSpace = " \t\r\n";
 constexpr size_t kMaxCommandBytes = 4096;
+constexpr size_t kMaxLocationBytes = 256;
+constexpr Duration kDefaultHoldDuration = std::chrono::minutes(1);
 
 struct CommandSyntax {
   std::string_view verb;
@@ -72,7 +74,44 @@ std::optional<int> parse_signal(std::string_view name) {
   return std::nullopt;
 }
 
+std::string_view take_word(std::string_view& text) {
+  const std::string_view word = text.substr(0, text.find_first_of(kWhiteSpace));
+  text = trim_text(text.substr(word.size()));
+  return word;
+}
+
+// `break LOCATION [TIME [NAME]]` or `clear [LOCATION [NAME]]`
+Result<ControlCommand> parse_breakpoint_command(Kind kind, std::string_view line,
+                                                std::string_view arguments) {
+  ControlCommand command{.kind = kind, .line = line, .location = take_word(arguments)};
+  const std::string_view duration = kind == Kind::kBreak ? take_word(arguments) : "";
+  command.lease_name = take_word(arguments);
+  if (!arguments.empty() || (kind == Kind::kBreak && command.location.empty())) {
+    return make_error(EINVAL,
+                      "expected `break LOCATION [TIME [NAME]]` or `clear [LOCATION [NAME]]`, got {:?}", line);
+  }
+  if (command.location.size() > kMaxLocationBytes) {
+    return make_error(EINVAL, "a location has at most {} bytes, got {}", kMaxLocationBytes,
+                      command.location.size());
+  }
+  if (command.location.find('(') != std::string_view::npos ||
+      (command.location.starts_with('@') && command.location != kCrashLocation)) {
+    return make_error(EINVAL, "a location is FUNCTION without its parameters, FILE:LINE or {}, got {:?}",
+                      kCrashLocation, command.location);
+  }
+  return (duration.empty() ? kDefaultHoldDuration : parse_duration(duration))
+      .map([&](Duration hold_duration) {
+        command.lease_duration = hold_duration;
+        return command;
+      });
+}
+
 }  // namespace
+
+bool is_break_command(std::string_view data) {
+  return data.size() <= kMaxCommandBytes && trim_text(data).starts_with("break") &&
+         parse_control_command(data).has_value();
+}
 
 Result<ControlCommand> parse_control_command(std::string_view data) {
   if (data.size() > kMaxCommandBytes) {
@@ -84,12 +123,15 @@ Result<ControlCommand> parse_control_command(std::string_view data) {
   }
   const std::string_view verb = line.substr(0, line.find_first_of(kWhiteSpace));
   std::string_view argument = trim_text(line.substr(verb.size()));
+  if (verb == "break" || verb == "clear")
+    return parse_breakpoint_command(verb == "break" ? Kind::kBreak : Kind::kClear, line, argument);
   const auto* syntax = std::ranges::find(kCommands, verb, &CommandSyntax::verb);
   if (syntax == kCommands.end()) {
-    return make_error(EINVAL,
-                      "unknown command {:?}: expected stop, resume, kill or signal NAME, stop_for DURATION, "
-                      "renew DURATION or release, or for simulated processes mark TEXT or step",
-                      verb);
+    return make_error(
+        EINVAL,
+        "unknown command {:?}: expected stop, resume, kill or signal NAME, stop_for DURATION, "
+        "renew DURATION or release, break LOCATION or clear, or for simulated processes mark TEXT or step",
+        verb);
   }
   std::string_view lease_name;
   if (syntax->kind == Kind::kStopFor || syntax->kind == Kind::kRenew || syntax->kind == Kind::kRelease) {

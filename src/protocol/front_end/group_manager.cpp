@@ -27,13 +27,14 @@ Status check_write(bool is_control, const WriteRequest& request) {
   return command ? Status{} : forward_error(command);
 }
 
-// A member that is a process pins its own files, and only `evidence` keeps state for a descriptor.
+// A member that is a process pins its own files, and only `evidence` and `events` keep state for a
+// descriptor.
 bool is_pinned_by_member(const Path& path, std::span<const std::string> relative_path) {
   if (relative_path.empty()) return true;
   const PathKind kind = classify_path(path);
   if (kind != PathKind::kControlFile && kind != PathKind::kGeneratedFile) return false;
   const std::string& name = relative_path.front();
-  return relative_path.size() == 1 ? name != "evidence" : is_expression_directory(name);
+  return relative_path.size() == 1 ? name != "evidence" && name != "events" : is_expression_directory(name);
 }
 
 bool is_part_of_open(WriteMode mode) {
@@ -106,7 +107,11 @@ GroupManager::GroupManager(Environment& environment, Coordinator& coordinator,
       shared_reads_(coordinator),
       queues_(coordinator, shared_reads_),
       write_window_(coordinator, resources_.budget),
-      first_reads_(coordinator, resources_) {}
+      first_reads_(coordinator, resources_) {
+  coordinator.set_notice_handler([this](const EventNotice& notice) {
+    for (auto& [handle, subscription] : subscriptions_) subscription.handle_notice(notice);
+  });
+}
 
 Result<std::shared_ptr<Filter>> GroupManager::get_checked_filter(const GroupOptions& options) {
   const auto filter = filters_.get_filter(options.filter);
@@ -203,6 +208,7 @@ void GroupManager::open_group(const Path& path, OpenMode mode, Callback<GroupHan
 }
 
 void GroupManager::open_checked_group(const Path& path, OpenMode mode, Callback<GroupHandle> on_done) {
+  if (const Status status = check_event_options(path); !status) return on_done(forward_error(status));
   if (const Status status = check_selector_memory(path, resources_.budget); !status)
     return on_done(forward_error(status));
   auto add_group = [this, use = choose_memory_use(path, mode),
@@ -222,7 +228,7 @@ void GroupManager::run_open(const Path& path, OpenMode mode, bool may_carry_read
   if (path.get_selector_count() == 0) read_path.options.filter = make_single_file_filter();
   const auto filter = filters_.get_filter(read_path.options.filter);
   const bool can_carry_read =
-      may_carry_read && filter && !(*filter)->may_block() &&
+      may_carry_read && filter && !(*filter)->may_block() && !is_event_group(path) &&
       !resources_.large_reads.contains(compute_sharing_key(path), coordinator_.get_time());
   const auto first_read = can_carry_read ? first_reads_.begin_read(read_path, mode, *filter) : nullptr;
   const auto fallback_budget = choose_memory_use(path, mode) == MemoryUse::kAny ? control_budget_ : nullptr;
@@ -360,6 +366,7 @@ Result<GroupHandle> GroupManager::open_subgroup(GroupHandle parent, const Path& 
   if (*membership != handle->membership) handle->memory.reset();
   handle->membership = std::move(*membership);
   handle->path.options = path.options;
+  if (const Status status = check_event_options(handle->path); !status) return forward_error(status);
   handle->is_control = classify_path(handle->path) == PathKind::kControlFile;
   handle->open_deadline = coordinator_.get_time() + path.options.timeout - path.options.lookup_duration;
   queues_.retain_queue(handle->queue);
@@ -410,6 +417,7 @@ Result<GroupHandle> GroupManager::add_handle(OpenHandle handle, MemoryUse use) {
 
 void GroupManager::close_group(GroupHandle handle) {
   first_reads_.discard_stored_read(handle);
+  if (auto events = subscriptions_.extract(handle)) events.mapped().cancel_read();
   const auto entry = handles_.extract(handle);
   if (entry.empty()) return;
   journal_->erase_record(JournalTable::kHandles, encode_value(handle));
@@ -500,6 +508,12 @@ void GroupManager::read_group(GroupHandle handle, Callback<Report> on_done) {
   const auto open_handle = prepare_operation(handle);
   if (!open_handle) return on_done(forward_error(open_handle));
   const GroupOptions& options = open_handle->path.options;
+  if (is_event_group(open_handle->path)) {
+    return subscriptions_
+        .try_emplace(handle, coordinator_, resources_.budget, open_handle->files, open_handle->membership,
+                     options)
+        .first->second.read_events(std::move(on_done));
+  }
   const auto filter = filters_.get_filter(options.filter);
   if (!filter) return on_done(forward_error(filter));
   const ReadParameters parameters = prepare_read(handle, *open_handle, *filter);

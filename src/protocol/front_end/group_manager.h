@@ -7,6 +7,7 @@
 
 #include "filter/factory.h"
 #include "protocol/front_end/call_batches.h"
+#include "protocol/front_end/event_subscription.h"
 #include "protocol/front_end/group_service.h"
 #include "protocol/front_end/member_operations.h"
 #include "protocol/front_end/open_operation.h"
@@ -36,6 +37,8 @@ class GroupManager final : public GroupService {
   void abandon_reads(GroupHandle handle) override {
     *handles_.at(handle).has_abandoned_reads = true;
     queues_.abandon_reads(handles_.at(handle).queue, handle);
+    if (const auto events = subscriptions_.find(handle); events != subscriptions_.end())
+      events->second.cancel_read();
   }
   Duration get_timeout(GroupHandle handle) override { return handles_.at(handle).path.options.timeout; }
   void set_write_wait(GroupHandle handle, Duration duration) override {
@@ -148,6 +151,7 @@ class GroupManager final : public GroupService {
   WriteWindow write_window_;
   FirstReads first_reads_;
   std::map<GroupHandle, OpenHandle> handles_;
+  std::map<GroupHandle, EventSubscription> subscriptions_;
   GroupHandle next_handle_ = 1;
   std::shared_ptr<StateJournal> journal_ = std::make_shared<StateJournal>();
   std::set<GroupHandle> unclaimed_handles_;  // Of earlier front ends. They have no membership yet.

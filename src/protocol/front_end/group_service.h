@@ -40,6 +40,7 @@ struct Report {
   ChunkedContent content;
   Undecided undecided;  // By the open.
   uint64_t ok_count = 0;
+  bool is_quiet = false;  // A read of `events` has neither an event nor a changed outcome.
 
   bool is_complete() const { return !member_error && undecided.empty(); }
 };

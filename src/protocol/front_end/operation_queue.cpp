@@ -28,7 +28,8 @@ void OperationQueues::release_queue(QueueId id) {
 void OperationQueues::set_lease_owners(QueueId id, ControlCommand::Kind command, WriteRequest& request) {
   LeaseOwner& owner = queues_.at(id).lease_owner;
   // Leases outlive a front end, so the numbers come from the clock.
-  if (owner == kNoLeaseOwner && command == ControlCommand::Kind::kStopFor) {
+  if (owner == kNoLeaseOwner &&
+      (command == ControlCommand::Kind::kStopFor || command == ControlCommand::Kind::kBreak)) {
     owner = last_lease_owner_ =
         std::max<LeaseOwner>(last_lease_owner_ + 1, coordinator_.get_time().time_since_epoch().count());
     journal_->put_record(JournalTable::kLeaseOwners, encode_value(id), encode_value(owner));

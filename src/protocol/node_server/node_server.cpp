@@ -49,6 +49,9 @@ NodeServer::NodeServer(Environment& environment, DaemonConfig config, EntryPoint
               {environment, *this, queries_, get_config().budget,
                FilterJobs(environment, [this] { update_wakeup(); })},
               {get_config().identity.name, std::move(root), get_config().budget}, get_config().plugins),
+      events_(
+          environment, get_config().timing.heartbeat_interval,
+          [this](EventNotice notice) { send_to_parents(std::move(notice)); }, [this] { update_wakeup(); }),
       end_stops_(std::move(end_stops)) {}
 
 void NodeServer::handle_request(LinkId link, Request& request, Operation& operation) {
@@ -104,6 +107,8 @@ void NodeServer::start_operation(const OperationContext& context, OperationBody&
                                           return NodeResult{.state = encode_value(value)};
                                         }));
                                       });
+        } else if constexpr (std::is_same_v<Body, EventsOperation>) {
+          finish_operation(context, runner_.take_events(context, std::move(operation.files), events_));
         } else if constexpr (!std::is_same_v<Body, FetchOperation> &&
                              !std::is_same_v<Body, HealthCheckOperation> &&
                              !std::is_same_v<Body, ShutdownOperation>) {
@@ -225,7 +230,8 @@ void NodeServer::run_timers() {
 TimePoint NodeServer::finish_event() {
   runner_.release_idle_resources(get_environment().get_time());
   const TimePoint query_deadline = queries_.finish_event();  // It may give the scheduler more calls.
-  TimePoint wakeup = std::min({query_deadline, scheduler_.get_wakeup(), resolver_.get_wakeup()});
+  TimePoint wakeup =
+      std::min({query_deadline, scheduler_.get_wakeup(), resolver_.get_wakeup(), events_.finish_event()});
   for (const auto& [id, entry] : ledger_) wakeup = std::min(wakeup, entry.hold_deadline.value_or(kNever));
   return wakeup;
 }
@@ -236,6 +242,7 @@ void NodeServer::reconcile_session() {
   // Groups outlive an epoch, which a front end may raise while they are open. Each lineage numbers its own.
   const bool is_same_lineage = std::exchange(group_lineage_id_, session.lineage_id) == session.lineage_id;
   runner_.retain_groups(is_same_lineage ? session.open_groups : RangeSet());
+  events_.retain_groups(is_same_lineage ? session.open_groups : RangeSet());
   // Invariant: an entry is erased only when its requests are refused, so no repeat finds the ledger empty.
   std::erase_if(ledger_, [&session](const auto& entry) {
     return !session.is_pending(entry.first.first, entry.first.second);

@@ -62,6 +62,7 @@ class NodeServer final : public ChildDaemon, private NodeResultHandler {
   QueryResolver resolver_;
   QueryClient queries_;
   OperationRunner runner_;
+  EventServer events_;
   std::function<Result<std::vector<std::string>>(StopPolicy)> end_stops_;
 };
 

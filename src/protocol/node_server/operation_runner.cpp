@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/common/control_command.h"
 #include "base/common/lines.h"
 #include "filter/predicate.h"
 #include "protocol/node_server/direct_read.h"
@@ -289,6 +290,8 @@ void OperationRunner::run_operation(const OperationContext& context, WriteOperat
   auto memory = reserve_memory(resources_.budget, size,
                                size <= kMaxSmallWriteBytes ? MemoryUse::kAny : MemoryUse::kRead);
   if (!memory) return resources_.handler.finish_operation(context, forward_error(memory));
+  if (is_break_command(operation.request.data) && get_write_access(**members) != WriteAccess::kData)
+    return run_break_command(context, std::move(*members), std::move(operation));
   auto calls = std::make_shared<MemberCalls>(std::move(*members), std::move(operation.files.relative_path),
                                              std::move(operation.request));
   scheduler_.run_batch(
@@ -297,6 +300,45 @@ void OperationRunner::run_operation(const OperationContext& context, WriteOperat
         resources_.handler.finish_operation(
             context, NodeResult{.failures = collect_failures(context.node, results, /*is_write=*/true)});
       });
+}
+
+// The only write that needs answers about files.
+void OperationRunner::run_break_command(const OperationContext& context,
+                                        std::shared_ptr<const Members> members, WriteOperation operation) {
+  const auto calls = std::make_shared<MemberCalls>(
+      std::move(members), std::move(operation.files.relative_path),
+      [request = std::move(operation.request)](SuspendedReads& writes, size_t index, Entry& file,
+                                               Blocking blocking) {
+        return writes.write_file(index, file, request, blocking);
+      },
+      resources_.queries.get_cache());
+  const auto causes = std::make_shared<std::map<size_t, Error>>();
+  resources_.queries.run_batch(
+      {.node = context.node,
+       .operation_number = context.number,
+       .deadline = context.deadline,
+       .calls = calls,
+       .suspended_reads = MemberCalls::get_suspended_reads(calls),
+       .on_undecided = [causes](size_t index, const Error& cause) { causes->emplace(index, cause); },
+       .on_done =
+           [this, context, causes](CallScheduler::Results results) {
+             // The breakpoint may be set, perhaps at only some of its addresses.
+             for (const auto& [index, cause] : *causes)
+               results[index] = make_error(EINPROGRESS, "{}", cause.message);
+             resources_.handler.finish_operation(
+                 context, NodeResult{.failures = collect_failures(context.node, results, /*is_write=*/true)});
+           }});
+}
+
+Result<NodeResult> OperationRunner::take_events(const OperationContext& context, MemberFiles files,
+                                                EventServer& events) const {
+  const auto argument =
+      context.argument.empty() ? EventsArgument() : decode_value<EventsArgument>(context.argument);
+  if (!argument) return forward_error(argument);
+  return select_files(files, argument->selection).map([&](const auto& members) {
+    return events.take_events(context, files.file_group != 0 ? files.file_group : files.group, *members,
+                              argument->first_lost_operation);
+  });
 }
 
 Result<std::shared_ptr<const OperationRunner::Members>> OperationRunner::select_members(

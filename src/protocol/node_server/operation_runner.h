@@ -8,6 +8,7 @@
 #include "filter/factory.h"
 #include "filter/predicate.h"
 #include "protocol/node_server/call_scheduler.h"
+#include "protocol/node_server/event_server.h"
 #include "protocol/node_server/expansion_cache.h"
 #include "protocol/node_server/node_read.h"
 #include "protocol/overlay/operation.h"
@@ -24,6 +25,8 @@ class OperationRunner {
   void run_operation(const OperationContext& context, PinOperation operation);
   void run_operation(const OperationContext& context, ReadOperation operation);
   void run_operation(const OperationContext& context, WriteOperation operation);
+  Result<NodeResult> take_events(const OperationContext& context, MemberFiles files,
+                                 EventServer& events) const;
 
   bool has_members(uint64_t group) const;
   // Releases the members of every group that is not in `open_groups`.
@@ -40,6 +43,8 @@ class OperationRunner {
 
   void finish_open(const OperationContext& context, const ExpansionCache::ItemPointer& item,
                    const Predicate& predicate, std::vector<std::string> job_names);
+  void run_break_command(const OperationContext& context, std::shared_ptr<const Members> members,
+                         WriteOperation operation);
   // Returns the entries below which `files.relative_path` applies. Clears that path if the files are pinned.
   Result<std::shared_ptr<const Members>> select_files(MemberFiles& files, std::string_view argument) const;
   Result<std::shared_ptr<const Members>> select_members(uint64_t group, std::string_view argument) const;

@@ -58,6 +58,14 @@ Result<Bytes> SuspendedReads::read_file(size_t index, Entry& file, const ByteRan
   return content;
 }
 
+Result<Bytes> SuspendedReads::write_file(size_t index, Entry& file, const WriteRequest& request,
+                                         Blocking blocking) {
+  QueryContext queries(*cache_, times_);
+  Result<Bytes> content = file.write_with_queries(request, blocking, queries).map([] { return Bytes(); });
+  finish_read(index, content, queries);
+  return content;
+}
+
 void SuspendedReads::finish_read(size_t index, const Result<Bytes>& content, QueryContext& queries) {
   if (queries.has_used_answers()) has_used_answers_.store(true, std::memory_order_relaxed);
   if (!content || queries.is_decided()) return;

@@ -28,6 +28,8 @@ class SuspendedReads {
   // Reads `file` as the call `index` of the batch.
   Result<Bytes> read_file(size_t index, Entry& file, const ByteRange& range, Blocking blocking,
                           bool needs_function_ids);
+  // The same for a write, whose content is empty.
+  Result<Bytes> write_file(size_t index, Entry& file, const WriteRequest& request, Blocking blocking);
   // See CallBatch::take_steps.
   CallSteps take_steps() { return std::exchange(offered_steps_, {}); }
   std::vector<Read> take_reads();

@@ -119,6 +119,10 @@ bool ChildDaemon::accept_session(const SessionState& session) {
   return true;
 }
 
+void ChildDaemon::send_to_parents(const Message& message) {
+  for (const auto& [link, delay] : delays_) send_message(environment_, link, message);
+}
+
 void ChildDaemon::reject_link(LinkId link, const Error& error) {
   log_event("refused a message: {}", error.message);
   environment_.close_link(link);

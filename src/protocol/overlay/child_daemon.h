@@ -39,6 +39,8 @@ class ChildDaemon : public StateMachine {
   virtual TimePoint finish_event() = 0;
 
   void update_wakeup();
+  // Sends on each link that has carried a request or a heartbeat.
+  void send_to_parents(const Message& message);
   void reject_link(LinkId link, const Error& error);
   Environment& get_environment() const { return environment_; }
   const DaemonConfig& get_config() const { return config_; }

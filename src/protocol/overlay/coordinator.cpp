@@ -79,6 +79,8 @@ void Coordinator::handle_message(LinkId link, std::string_view bytes) {
     router_.handle_link_closed(link, {EPROTO, "malformed or unexpected message"});
   } else if (auto* request = std::get_if<QueryRequest>(&*message); request != nullptr && on_query_) {
     on_query_(link, *request);
+  } else if (const auto* notice = std::get_if<EventNotice>(&*message); notice != nullptr && on_notice_) {
+    on_notice_(*notice);
   }
   deliver_results();
 }
@@ -409,7 +411,8 @@ std::optional<ExchangeProgress> Coordinator::find_exchange(GatherId id) const {
   if (position == exchanges_.end()) return std::nullopt;
   const auto& [exchange, coverage, timer, plan_number] = *position->second;
   return ExchangeProgress{exchange.deadlines,
-                          exchange.targets - coverage.covered - coverage.unreachable - coverage.skipped};
+                          exchange.targets - coverage.covered - coverage.unreachable - coverage.skipped,
+                          coverage.failures};
 }
 
 Coordinator::TimerId Coordinator::start_timer(TimePoint time, std::function<void()> on_expiry) {

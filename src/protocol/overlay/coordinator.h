@@ -56,6 +56,7 @@ struct Exchange {
 struct ExchangeProgress {
   Deadlines deadlines;
   RangeSet awaited_nodes;
+  std::span<const Failure> failures;  // So far. Valid until the next event.
 };
 
 // Callbacks run from the StateMachine calls only, and may call the coordinator.
@@ -64,6 +65,7 @@ class Coordinator final : public StateMachine {
   using TimerId = std::pair<TimePoint, uint64_t>;
   using RosterWriter = RosterSaver::Writer;
   using QueryHandler = std::function<void(LinkId link, QueryRequest& request)>;
+  using NoticeHandler = std::function<void(const EventNotice& notice)>;
   using JoinCheck = std::function<Status(const DaemonIdentity& identity)>;
 
   Coordinator(Environment& environment, const Timing& timing, uint64_t epoch, uint32_t fan_out, Roster roster,
@@ -99,6 +101,7 @@ class Coordinator final : public StateMachine {
   bool has_exchange(GatherId id) const { return exchanges_.contains(id); }
   std::optional<ExchangeProgress> find_exchange(GatherId id) const;
   void set_query_handler(QueryHandler on_query) { on_query_ = std::move(on_query); }
+  void set_notice_handler(NoticeHandler on_notice) { on_notice_ = std::move(on_notice); }
   TimerId start_timer(TimePoint time, std::function<void()> on_expiry);
   void cancel_timer(TimerId id) { timers_.erase(id); }
 
@@ -153,6 +156,7 @@ class Coordinator final : public StateMachine {
   RosterSaver saver_;
   JoinCheck check_join_;
   QueryHandler on_query_;
+  NoticeHandler on_notice_;
   SessionState session_;
   Router router_;
   RouteBuilder route_builder_;

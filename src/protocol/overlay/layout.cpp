@@ -44,6 +44,13 @@ std::optional<Attributes> get_implied_attributes(PathKind kind) {
                     kind == PathKind::kControlFile};
 }
 
+bool is_event_group(const Path& path) {
+  const size_t depth = path.components.size();
+  return has_literal_component(path, depth - 1, "events") &&
+         classify_path(path) == PathKind::kGeneratedFile && !has_expression_directory(path, depth - 2) &&
+         path.get_selector_count() > 0;
+}
+
 bool is_distributed_path(const Path& path) {
   return has_literal_component(path, 0, kNodesDirectory) || has_literal_component(path, 0, kJobsDirectory) ||
          has_literal_component(path, 0, kViewsDirectory);

@@ -47,6 +47,9 @@ PathKind classify_path(const Path& path);
 // Returns the attributes that every path of `kind` has.
 std::optional<Attributes> get_implied_attributes(PathKind kind);
 
+// Whether `path` has selectors, and names the `events` of processes.
+bool is_event_group(const Path& path);
+
 // True for a path in `nodes/`, `jobs/` or `views/`.
 bool is_distributed_path(const Path& path);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <unordered_set>
 #include "protocol/overlay/content_parts.h"
+#include "protocol/overlay/event_messages.h"
 #include "protocol/overlay/invariant.h"
 #include "protocol/overlay/listing_merge.h"
 #include "protocol/overlay/open_state.h"
@@ -19,6 +20,7 @@ Result<std::string> merge_states(const OperationBody& operation, std::span<const
   }
   if (std::holds_alternative<OpenOperation>(operation)) return merge_open_states(states);
   if (std::holds_alternative<FetchOperation>(operation)) return merge_content_parts(states);
+  if (std::holds_alternative<EventsOperation>(operation)) return merge_event_states(states);
   std::string records;
   for (const std::string_view state : states) records += state;
   return records;

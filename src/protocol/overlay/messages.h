@@ -9,6 +9,7 @@
 
 #include "base/common/daemon_info.h"
 #include "base/common/environment.h"
+#include "protocol/overlay/event_messages.h"
 #include "protocol/overlay/operation.h"
 #include "protocol/overlay/partial_result.h"
 #include "protocol/overlay/query_messages.h"
@@ -166,7 +167,7 @@ struct Exit {
 };
 
 using Message = std::variant<Request, Reply, Heartbeat, HealthReport, Join, JoinReply, Exit, QueryRequest,
-                             QueryReply, JoinBatch, JoinReplyBatch>;
+                             QueryReply, JoinBatch, JoinReplyBatch, EventNotice>;
 
 void send_message(Environment& environment, LinkId link, const Message& message);
 

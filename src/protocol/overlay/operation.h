@@ -236,9 +236,16 @@ struct ShutdownOperation {
 // No state. Finds out whether nodes that the front end skips have recovered.
 struct HealthCheckOperation {};
 
+// State: see EventClasses. A node's argument is an EventsArgument.
+struct EventsOperation {
+  MemberFiles files;
+
+  TGFS_FIELDS(files)
+};
+
 using OperationBody =
     std::variant<LookupOperation, OpenOperation, ReadOperation, WriteOperation, FetchOperation,
-                 ShutdownOperation, ResolveOperation, HealthCheckOperation, PinOperation>;
+                 ShutdownOperation, ResolveOperation, HealthCheckOperation, PinOperation, EventsOperation>;
 
 struct Operation {
   SessionState session;

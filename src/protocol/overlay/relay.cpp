@@ -224,6 +224,7 @@ bool Relay::handle_child_message(LinkId link, Message& message) {
     return false;
   }
   if (auto* request = std::get_if<QueryRequest>(&message)) queries_.handle_request(link, *request);
+  if (const auto* notice = std::get_if<EventNotice>(&message)) notices_.add_notice(*notice);
   return true;
 }
 
@@ -260,6 +261,7 @@ void Relay::run_timers() {
   router_.advance_time();
   queries_.advance_time();
   joins_.advance_time();
+  if (now >= notices_.get_send_time()) send_to_parents(notices_.take_notice(now));
   for (auto& [gather, request] : requests_) {
     if (now >= request.flush_time) flush_results(gather, request);
     if (now >= request.keepalive_time) send_reply(request, {});
@@ -277,8 +279,8 @@ TimePoint Relay::finish_event() {
   if (router_.get_peers().take_report_flag()) {
     report_time_ = std::min(report_time_, get_environment().get_time() + kBatchDelay);
   }
-  TimePoint wakeup =
-      std::min({report_time_, router_.get_wakeup(), joins_.get_wakeup(), queries_.finish_event()});
+  TimePoint wakeup = std::min({report_time_, router_.get_wakeup(), joins_.get_wakeup(),
+                               queries_.finish_event(), notices_.get_send_time()});
   for (const auto& [gather, request] : requests_)
     wakeup = std::min({wakeup, request.flush_time, request.keepalive_time});
   return std::max(wakeup, get_environment().get_time()) < isolation_time_ ? wakeup : kNever;

@@ -73,6 +73,7 @@ class Relay final : public ChildDaemon {
   FilterJobs filter_jobs_;
   QueryRelay queries_;
   JoinForwarder joins_;
+  NoticeBatcher notices_;
   std::map<LinkId, Parent> parents_;
   std::map<GatherId, ForwardedRequest> requests_;
   GatherId next_gather_ = 1;

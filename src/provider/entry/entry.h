@@ -52,6 +52,7 @@ using PartVisitor = std::function<Result<bool>(std::string_view part, uint64_t e
 inline constexpr uint64_t kMaxPartBytes = uint64_t{128} << 10;
 
 class Entry;
+class EventQueue;
 class QueryContext;
 using EntryPointer = std::shared_ptr<Entry>;
 
@@ -111,6 +112,13 @@ class Entry {
   virtual Status read_parts(const ByteRange& range, Blocking blocking, const PartVisitor& visit);
   // An error means that the write had no effect, except EINPROGRESS: it may have had a partial effect.
   virtual Status write(const WriteRequest& request, Blocking blocking);
+  // As write, for a `break`. A write that lacks answers has no effect, and sets a continuation.
+  virtual Status write_with_queries(const WriteRequest& request, Blocking blocking,
+                                    QueryContext& /*queries*/) {
+    return write(request, blocking);
+  }
+  // Null unless this is a process's `events`. The queue lives as long as this entry.
+  virtual EventQueue* get_event_queue() { return nullptr; }
 
   // Identifies the process or real file behind this entry.
   virtual uint64_t get_ordering_key() const { return 0; }

@@ -1,7 +1,5 @@
 #include "provider/process/control.h"
 
-#include <sys/stat.h>
-
 #include <algorithm>
 #include <csignal>
 
@@ -48,6 +46,10 @@ Result<StopState> read_lasting_stop_state(const Process& process) {
                     kStopTimeout.count());
 }
 
+tl::unexpected<Error> make_daemon_error() {
+  return make_error(EPERM, "the process is a tgfs daemon, which takes only 'resume'");
+}
+
 Status check_signal_is_deliverable(const Process& process, int signal_number) {
   // A tracer can deliver SIGSTOP.
   if (process.get_pid() == 1 &&
@@ -80,15 +82,15 @@ Status resume_process(const Process& process) {
   });
 }
 
-ProcessId get_process_id(const Process& process) {
-  struct stat status {};
-  fstat(process.get_directory(), &status);
-  return {process.get_key(), status.st_ino};
-}
-
 }  // namespace
 
-ProcessController::ProcessController(std::string node_name) : node_name_(std::move(node_name)) {
+Status check_can_stop(const Process& process) {
+  if (process.is_tgfs_daemon()) return make_daemon_error();
+  return check_signal_is_deliverable(process, SIGSTOP);
+}
+
+ProcessController::ProcessController(std::string node_name, StateHandler on_state)
+    : node_name_(std::move(node_name)), on_state_(std::move(on_state)) {
   identity_.session = identity_.server = get_stop_session(fmt::format("{} {}", getpid(), fmt::ptr(this)));
   for (FileDescriptor& descriptor : reserved_descriptors_) descriptor.reset(open("/", O_PATH | O_CLOEXEC));
 }
@@ -100,12 +102,17 @@ Status ProcessController::apply_command(const Process& process, const WriteReque
   const Command kind = command->kind;
   if (kind == Command::kMark || kind == Command::kStep)
     return make_error(EINVAL, "only simulated processes take the command '{}'", command->line);
+  if (kind == Command::kBreak || kind == Command::kClear)
+    return make_error(EINVAL, "this file does not take the command '{}'; write it to a process's own `ctl`",
+                      command->line);
   const auto stat = process.read_stat();
   if (!stat) return forward_error(stat);
   if (stat->is_zombie()) return make_exited_error();  // The kernel accepts signals for a zombie.
-  if (kind == Command::kResume || command->signal_number == SIGCONT) return resume_process(process);
-  if (process.is_tgfs_daemon())
-    return make_error(EPERM, "the process is a tgfs daemon, which takes only 'resume'");
+  if (kind == Command::kResume || command->signal_number == SIGCONT) {
+    on_state_(process.get_key(), false);  // Before the next hit of a breakpoint.
+    return resume_process(process);
+  }
+  if (process.is_tgfs_daemon()) return make_daemon_error();
   if (kind == Command::kKill) return send_signal(process, SIGKILL);
   if (kind == Command::kSignal) return send_signal(process, command->signal_number);
 
@@ -123,11 +130,30 @@ Status ProcessController::apply_command(const Process& process, const WriteReque
       return result.status;
     });
   event.kind = Event::kHold;
-  return hold_process(
-      process, **tracked,
-      {.event = event,
-       .path = rank != nullptr ? fmt::format("jobs/{}/{}", rank->job_name, rank->rank)
-                               : fmt::format("nodes/{}/proc/{}", node_name_, process.get_pid())});
+  return hold_process(process, **tracked, {.event = event, .path = format_path(process, rank)}).map([&] {
+    on_state_(process.get_key(), true);
+  });
+}
+
+Status ProcessController::adopt_hit(const Process& process) {
+  const auto tracked = track_process(get_process_id(process));
+  if (!tracked) return forward_error(tracked);
+  const std::lock_guard tracked_lock((*tracked)->mutex);
+  const std::shared_lock lock(shutdown_mutex_);
+  if (is_shut_down_) return make_error(ESHUTDOWN, "the session is ending");
+  return watch_lease(**tracked).and_then([&] {
+    return apply_request(process, **tracked, {{Event::kPoll}}).map([](const TableResult& /*result*/) {});
+  });
+}
+
+std::string ProcessController::format_path(const Process& process, const QualifiedRank* rank) const {
+  return rank != nullptr ? fmt::format("jobs/{}/{}", rank->job_name, rank->rank)
+                         : fmt::format("nodes/{}/proc/{}", node_name_, process.get_pid());
+}
+
+StopHolder ProcessController::get_identity() {
+  const std::lock_guard lock(mutex_);
+  return identity_;
 }
 
 Status ProcessController::hold_process(const Process& process, TrackedProcess& tracked,
@@ -206,6 +232,7 @@ Result<TableResult> ProcessController::apply_request(const Process& process, Tra
   Result<TableResult> result = apply_table_request(process, tracked.id.key, request);
   if (!result) return result;
   if (result->signal == StopSignal::kContinue) {
+    on_state_(tracked.id.key, false);
     log_event("resumed PID {} at the {} of its lease", process.get_pid(),
               request.event.kind == Event::kRelease ? "release" : "end");
   }

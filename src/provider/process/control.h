@@ -14,14 +14,26 @@
 
 namespace tgfs::process {
 
+// Returns why no lease can hold the process.
+Status check_can_stop(const Process& process);
+
 // Turns commands and the passage of time into requests to the stop table. Thread-safe.
 class ProcessController {
  public:
-  explicit ProcessController(std::string node_name);
+  // Gets the key of each process that a command or an expiry stops or resumes.
+  using StateHandler = std::function<void(uint64_t key, bool is_stopped)>;
+
+  explicit ProcessController(
+      std::string node_name, StateHandler on_state = [](uint64_t, bool) {});
 
   // `rank` is null unless the process was found as that rank. Returns EINPROGRESS if SIGSTOP was sent but the
   // process has not stopped yet. Any other error means that the command had no effect.
   Status apply_command(const Process& process, const WriteRequest& request, const QualifiedRank* rank);
+  // Confirms and tracks the leases that the holder of breakpoints has recorded.
+  Status adopt_hit(const Process& process);
+  // Returns the name of the process in the namespace.
+  std::string format_path(const Process& process, const QualifiedRank* rank) const;
+  StopHolder get_identity();
   // Sets the session and the incarnation of later holders, and polls the stops that the session has.
   void set_identity(const StopHolder& identity);
   // As end_session_stops. Later stops fail: a worker thread may still be applying one.
@@ -53,6 +65,7 @@ class ProcessController {
   void poll_processes(const std::stop_token& stop_token);
 
   const std::string node_name_;
+  const StateHandler on_state_;
   std::atomic<bool> is_shut_down_ = false;
   std::shared_mutex shutdown_mutex_;  // Shared during each request that can add a holder.
   std::mutex mutex_;                  // Guards the members below.

@@ -168,12 +168,35 @@ class ProcessFile : public ProcessEntry {
   Status write(const WriteRequest& request, Blocking blocking) override {
     if (type_.content != Content::kControl) return Entry::write(request, blocking);
     if (blocking == Blocking::kForbidden) return make_would_block_error();
+    if (const auto command = parse_control_command(request.data);
+        command && command->kind == ControlCommand::Kind::kClear)
+      return state_->breakpoints.clear_breakpoints(*process_, command->location, command->lease_name);
     if (!continues_stop(request.data)) {
       if (Status status = check_rank(blocking, /*needs_new_scan=*/true); !status) return status;
     }
     return state_->command_retrier.run_command(state_->modules, continues_stop(request.data), [&] {
       return state_->controller.apply_command(*process_, request, is_rank_ ? qualified_rank_.get() : nullptr);
     });
+  }
+
+  Status write_with_queries(const WriteRequest& request, Blocking blocking, QueryContext& queries) override {
+    const auto command = parse_control_command(request.data);
+    if (type_.content != Content::kControl || blocking == Blocking::kForbidden || !command ||
+        command->kind != ControlCommand::Kind::kBreak)
+      return write(request, blocking);
+    if (Status status = check_rank(blocking, /*needs_new_scan=*/true); !status) return status;
+    const Breakpoint breakpoint{std::string(command->location), std::string(command->lease_name),
+                                get_lease_owner(command->lease_name, request.lease_owner),
+                                command->lease_duration};
+    const auto set_breakpoint =
+        [state = state_, process = process_, breakpoint,
+         path = state_->controller.format_path(*process_, is_rank_ ? qualified_rank_.get() : nullptr)](
+            QueryContext& context) {
+          return state->breakpoints.set_breakpoint(*process, breakpoint, path, context).map([] {
+            return Bytes();
+          });
+        };
+    return read_until_answered(process_, queries, set_breakpoint).map([](const Bytes& /*empty*/) {});
   }
 
  private:
@@ -235,6 +258,25 @@ class ProcessFile : public ProcessEntry {
   const FileType& type_;
   std::string global_name_;
   std::shared_ptr<EvidenceReader> evidence_;  // Only of `evidence`, which remembers its earlier reads.
+};
+
+// A group takes the events from the queue. A read of the single file leaves them there.
+class EventFile : public ProcessEntry {
+ public:
+  EventFile(const ProcessEntry& directory, std::shared_ptr<EventQueue> queue)
+      : ProcessEntry(directory), queue_(std::move(queue)) {}
+
+  Attributes get_attributes() const override { return kReadOnlyFileAttributes; }
+  uint64_t get_call_key(std::span<const std::string> /*relative_path*/) const override {
+    return make_call_key(kEventsFileName);
+  }
+  EventQueue* get_event_queue() override { return queue_.get(); }
+  Result<Bytes> read(const ByteRange& range, Blocking /*blocking*/) override {
+    return select_range(make_bytes(queue_->format_events()), range);
+  }
+
+ private:
+  std::shared_ptr<EventQueue> queue_;
 };
 
 // Has a file of every name and lists none, so that only a read examines the process.
@@ -322,6 +364,12 @@ class ProcessDirectory : public ProcessEntry {
     if (has_children_directory_ && name == kChildrenName) return open_children_directory(blocking);
     if (name == kGlobalsName) return std::make_shared<GlobalsDirectory>(*this);
     if (name == kThreadsName) return open_threads_directory(blocking);
+    if (name == kEventsFileName) {
+      if (blocking == Blocking::kForbidden) return make_would_block_error();
+      return state_->events.create_queue(process_).map([this](auto queue) -> EntryPointer {
+        return std::make_shared<EventFile>(*this, std::move(queue));
+      });
+    }
     const auto* type = std::ranges::find(kFileTypes, name, &FileType::name);
     if (type == kFileTypes.end()) return make_not_found_error(name);
     return std::make_shared<ProcessFile>(*this, *type);
@@ -330,6 +378,7 @@ class ProcessDirectory : public ProcessEntry {
   Result<Listing> list_children(Blocking /*blocking*/) override {
     Listing entries{{std::string(kGlobalsName), kDirectoryAttributes},
                     {std::string(kThreadsName), kDirectoryAttributes}};
+    entries.push_back({std::string(kEventsFileName), kReadOnlyFileAttributes});
     if (has_children_directory_) entries.push_back({std::string(kChildrenName), kDirectoryAttributes});
     for (const FileType& type : kFileTypes)
       entries.push_back({std::string(type.name), type.get_attributes()});

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "provider/entry/entry.h"
+#include "provider/process/breakpoints/breakpoint_manager.h"
 #include "provider/process/capture/target.h"
 #include "provider/process/command_retry.h"
 #include "provider/process/control.h"
@@ -20,10 +21,12 @@ struct ProviderState : std::enable_shared_from_this<ProviderState> {
 
   std::string node_name;
   ProcessScanner scanner;
-  ProcessController controller{node_name};
+  EventMonitor events;
+  ProcessController controller{node_name, std::bind_front(&EventMonitor::publish_state, &events)};
   CommandRetrier command_retrier;
   CpuUsageTracker cpu_usage;
   ModuleCache modules;
+  BreakpointManager breakpoints{controller, events, modules};
   PythonStatusReader python_status;
   ChannelScanner channels;
   ProgressTracker progress;

@@ -159,6 +159,7 @@ class ProcfsProvider : public RealProcessProvider {
   }
 
   Result<std::vector<std::string>> end_stops(StopPolicy policy) override {
+    state_->breakpoints.end_breakpoints();
     std::vector<std::string> paths;
     const auto end_once = [&] {
       return state_->controller.end_stops(policy).map(

@@ -350,6 +350,7 @@ Result<TableResult> apply_table_request(const Process& process, uint64_t key, co
     row.thread_id = choose_thread(process);
     row.sender_pid = getpid();
   }
+  if (request.hit_thread_id != 0 && row.holders.size() == 1) row.thread_id = request.hit_thread_id;
   Status status;
   if (result.signal == StopSignal::kContinue) status = resume_process(process, signals.process_signals);
   if (result.signal == StopSignal::kStopProcess) status = process.send_signal(SIGSTOP);

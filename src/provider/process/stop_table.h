@@ -22,9 +22,10 @@ struct TableRequest {
   StopEvent event;
   // Returns the process's state. Without it, the request takes no mutex, as a forked child requires.
   std::function<Result<StopState>(const Process&)> read_state = read_stop_state;
-  std::string path;  // For kHold: the name of the process in the namespace, which `down` prints.
+  std::string path;  // For kHold and kHit: the name of the process in the namespace, which `down` prints.
   TimePoint lock_deadline = Clock::now() + kRowLockTimeout;
   bool is_dry_run = false;  // Takes no lock, and has no effect.
+  pid_t hit_thread_id = 0;  // For kHit.
 };
 
 struct TableResult : StopTransition {

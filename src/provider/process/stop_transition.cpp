@@ -121,7 +121,10 @@ TimePoint StopEntry::get_next_expiry(uint64_t server) const {
 StopTransition compute_stop_transition(StopEntry entry, const StopObservation& observation,
                                        const StopEvent& event, TimePoint now) {
   if (event.kind == Kind::kResume) return {.signal = StopSignal::kContinue};
+  // A hit proves that the process has left an earlier stop.
+  if (event.kind == Kind::kHit && entry.is_confirmed() && !observation.has_own_signal) entry = {};
   if (!entry.holders.empty()) apply_observation(entry, observation, event.kind);
+  if (event.kind == Kind::kHit) add_holder(entry, event.caller);
   const bool was_held = !entry.holders.empty();
   StopTransition transition{std::move(entry)};
   std::vector<StopHolder>& holders = transition.entry.holders;

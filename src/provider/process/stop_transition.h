@@ -47,6 +47,7 @@ struct StopObservation {
 struct StopEvent {
   enum class Kind : uint8_t {
     kHold,  // `stop` or `stop_for`. Idempotent, and repeated until the entry is confirmed.
+    kHit,   // A breakpoint has sent the stop signal.
     kRenew,
     kRelease,
     kResume,
@@ -57,7 +58,7 @@ struct StopEvent {
   };
 
   Kind kind = Kind::kExpire;
-  StopHolder caller;  // Has the new expiry for kHold and kRenew.
+  StopHolder caller;  // Has the new expiry for kHold, kHit and kRenew.
   std::span<const LeaseOwner> open_owners;
   StopPolicy policy = StopPolicy::kKeepHolders;
   uint64_t previous_session = 0;

@@ -19,73 +19,8 @@ constexpr Duration kMinWatchTime = 4 * kRowLockTimeout;
 // Of the watchdog's descriptors, these are not used for pipes.
 constexpr int kReservedDescriptorCount = 16;
 
-// As Process::reopen, whose mutexes another thread may have held at the fork.
-Result<std::shared_ptr<Process>> open_process(ProcessId id) {
-  auto process = Process::open_directory(extract_pid(id.key));
-  if (struct stat status{};
-      !process || (fstat((*process)->get_directory(), &status) == 0 && status.st_ino == id.inode))
-    return process;
-  const auto stat = (*process)->read_file("stat").and_then(parse_process_stat);
-  if (!stat) return forward_error(stat);
-  return make_process_key((*process)->get_pid(), *stat) == id.key ? process : make_exited_error();
-}
-
-// Closing one end of a pipe signals the owner of the other, and the kernel may close either end first.
-class ResumeAtExit {
- public:
-  ~ResumeAtExit() { disarm(); }
-
-  void arm(const Process& process) {
-    if (pipe_.first) return;
-    auto pipe = create_pipe();
-    if (!pipe || pipe->second.get() >= sysconf(_SC_OPEN_MAX) - kReservedDescriptorCount) return;
-    pipe_ = std::move(*pipe);
-    for (const int descriptor : {pipe_.first.get(), pipe_.second.get()})
-      process.set_as_signal_owner(descriptor, SIGCONT);
-  }
-
-  void disarm() {
-    if (!pipe_.first) return;
-    for (const int descriptor : {pipe_.first.get(), pipe_.second.get()}) fcntl(descriptor, F_SETOWN, 0);
-    pipe_ = {};
-  }
-
- private:
-  DescriptorPair pipe_;
-};
-
-struct WatchedProcess {
-  ProcessId id;
-  TimePoint notification_time;
-  TimePoint poll_time;
-  ResumeAtExit resume_at_exit;
-};
-
-// Returns whether the process must still be watched.
-bool poll_process(WatchedProcess& watched, const StopHolder& server, bool is_server_alive,
-                  TimePoint lock_deadline) {
-  const auto process = open_process(watched.id);
-  if (!process) return process.error().code != ESRCH;
-  const auto apply_event = [&](StopEvent::Kind kind, bool is_dry_run) {
-    return apply_table_request(**process, watched.id.key,
-                               {{kind, server}, nullptr, "", lock_deadline, is_dry_run});
-  };
-  const auto at_exit = apply_event(StopEvent::Kind::kEndSession, /*is_dry_run=*/is_server_alive);
-  if (!at_exit) return at_exit.error().code != ESRCH;
-  if (!is_server_alive) return false;
-  at_exit->signal == StopSignal::kContinue ? watched.resume_at_exit.arm(**process)
-                                           : watched.resume_at_exit.disarm();
-  const TimePoint expiry = at_exit->previous_entry.get_next_expiry(server.server);
-  if (expiry < Clock::now() - kExpiryDelay && apply_event(StopEvent::Kind::kExpire, /*is_dry_run=*/false))
-    watched.resume_at_exit.disarm();
-  return expiry != kNever || Clock::now() < watched.notification_time + kMinWatchTime;
-}
-
 [[noreturn]] void run_watchdog(const StopHolder& server, pid_t server_pid) {
-  prctl(PR_SET_NAME, kLeaseWatchdogName);
-  sigset_t all_signals;
-  sigfillset(&all_signals);
-  sigprocmask(SIG_SETMASK, &all_signals, nullptr);
+  prepare_watchdog_process();
   std::map<uint64_t, WatchedProcess> processes;
   for (bool is_server_alive = true; is_server_alive;) {
     pollfd input{STDIN_FILENO, POLLIN};
@@ -103,13 +38,74 @@ bool poll_process(WatchedProcess& watched, const StopHolder& server, bool is_ser
       const auto current = next++;
       if (is_server_alive && current->second.poll_time > Clock::now()) continue;
       current->second.poll_time = Clock::now() + LeaseWatchdog::kPollInterval;
-      if (!poll_process(current->second, server, is_server_alive, lock_deadline)) processes.erase(current);
+      if (!poll_watched_process(current->second, server, is_server_alive, lock_deadline))
+        processes.erase(current);
     }
   }
   _exit(EXIT_SUCCESS);
 }
 
 }  // namespace
+
+ProcessId get_process_id(const Process& process) {
+  struct stat status {};
+  fstat(process.get_directory(), &status);
+  return {process.get_key(), status.st_ino};
+}
+
+Result<std::shared_ptr<Process>> open_without_mutex(ProcessId id) {
+  auto process = Process::open_directory(extract_pid(id.key));
+  if (!process || get_process_id(**process).inode == id.inode) return process;
+  const auto stat = (*process)->read_file("stat").and_then(parse_process_stat);
+  if (!stat) return forward_error(stat);
+  return make_process_key((*process)->get_pid(), *stat) == id.key ? process : make_exited_error();
+}
+
+void prepare_watchdog_process() {
+  prctl(PR_SET_NAME, kLeaseWatchdogName);
+  sigset_t all_signals;
+  sigfillset(&all_signals);
+  sigprocmask(SIG_SETMASK, &all_signals, nullptr);
+}
+
+void ResumeAtExit::arm(const Process& process, int min_descriptor) {
+  if (pipe_.first) return;
+  auto pipe = create_pipe();
+  if (!pipe) return;
+  for (FileDescriptor* end : {&pipe->first, &pipe->second}) {
+    if (end->get() < min_descriptor) end->reset(fcntl(end->get(), F_DUPFD_CLOEXEC, min_descriptor));
+    if (!*end || end->get() >= sysconf(_SC_OPEN_MAX) - kReservedDescriptorCount) return;
+  }
+  pipe_ = std::move(*pipe);
+  for (const int descriptor : {pipe_.first.get(), pipe_.second.get()})
+    process.set_as_signal_owner(descriptor, SIGCONT);
+}
+
+void ResumeAtExit::disarm() {
+  if (!pipe_.first) return;
+  for (const int descriptor : {pipe_.first.get(), pipe_.second.get()}) fcntl(descriptor, F_SETOWN, 0);
+  pipe_ = {};
+}
+
+bool poll_watched_process(WatchedProcess& watched, const StopHolder& server, bool is_server_alive,
+                          TimePoint lock_deadline) {
+  const auto process = open_without_mutex(watched.id);
+  if (!process) return process.error().code != ESRCH;
+  const auto apply_event = [&](StopEvent::Kind kind, bool is_dry_run) {
+    return apply_table_request(**process, watched.id.key,
+                               {{kind, server}, nullptr, "", lock_deadline, is_dry_run});
+  };
+  const auto at_exit = apply_event(StopEvent::Kind::kEndSession, /*is_dry_run=*/is_server_alive);
+  if (!at_exit) return at_exit.error().code != ESRCH;
+  if (!is_server_alive) return false;
+  watched.holders = at_exit->previous_entry.holders;
+  watched.resumes_at_exit = at_exit->signal == StopSignal::kContinue;
+  watched.resumes_at_exit ? watched.resume_at_exit.arm(**process) : watched.resume_at_exit.disarm();
+  const TimePoint expiry = at_exit->previous_entry.get_next_expiry(server.server);
+  if (expiry < Clock::now() - kExpiryDelay && apply_event(StopEvent::Kind::kExpire, /*is_dry_run=*/false))
+    watched.resume_at_exit.disarm();
+  return expiry != kNever || Clock::now() < watched.notification_time + kMinWatchTime;
+}
 
 Status LeaseWatchdog::watch_process(ProcessId id, const StopHolder& server) {
   if (pid_ == 0 || waitpid(pid_, nullptr, WNOHANG) != 0) {

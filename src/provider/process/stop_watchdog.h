@@ -11,6 +11,40 @@ struct ProcessId {
   uint64_t inode = 0;
 };
 
+ProcessId get_process_id(const Process& process);
+// As Process::reopen, whose mutexes another thread may have held at a fork. The result has no key.
+Result<std::shared_ptr<Process>> open_without_mutex(ProcessId id);
+// Names the calling process as a helper of its node server, and blocks all signals.
+void prepare_watchdog_process();
+
+// Makes the kernel send SIGCONT to a process when the calling one is killed. Closing one end of a pipe
+// signals the owner of the other, and the kernel may close either end first.
+class ResumeAtExit {
+ public:
+  ~ResumeAtExit() { disarm(); }
+
+  void arm(const Process& process, int min_descriptor = 0);
+  void disarm();
+
+ private:
+  DescriptorPair pipe_;
+};
+
+struct WatchedProcess {
+  ProcessId id;
+  TimePoint notification_time;
+  TimePoint poll_time;
+  ResumeAtExit resume_at_exit;
+  // At the last poll.
+  std::vector<StopHolder> holders;
+  bool resumes_at_exit = false;
+};
+
+// Ends the leases of `server` that have expired, or all of them unless it is alive. Returns whether the
+// process must still be watched.
+bool poll_watched_process(WatchedProcess& watched, const StopHolder& server, bool is_server_alive,
+                          TimePoint lock_deadline);
+
 // A child process that reads the stop table. If it is killed too, the kernel sends SIGCONT to the processes
 // that it would have resumed at its last poll. Not thread-safe.
 class LeaseWatchdog {

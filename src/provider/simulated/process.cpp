@@ -31,7 +31,11 @@ Status SimulatedProcess::apply_command(const ControlCommand& command, LeaseOwner
                                        std::span<const LeaseOwner> open_owners) {
   StopHolder holder{.owner = get_lease_owner(command.lease_name, owner)};
   if (command.kind != ControlCommand::Kind::kStep) holder.expiry = Clock::now() + command.lease_duration;
+  publish_state();
   switch (command.kind) {
+    case ControlCommand::Kind::kBreak:
+    case ControlCommand::Kind::kClear:
+      return make_error(EINVAL, "only real processes take the command '{}'", command.line);
     case ControlCommand::Kind::kStep:
       ++step_count_;
       if (has_new_step_) has_new_step_ = true;
@@ -63,7 +67,23 @@ Status SimulatedProcess::apply_command(const ControlCommand& command, LeaseOwner
       break;
   }
   record_command(command.line);
+  publish_state();
   return {};
+}
+
+std::shared_ptr<EventQueue> SimulatedProcess::create_event_queue() {
+  publish_state();
+  return get_history().events.create_queue();
+}
+
+void SimulatedProcess::publish_state() {
+  if (!history_ || history_->events.is_stopped() == is_stopped()) return;
+  is_stopped() ? history_->events.publish_stop() : history_->events.publish_continuation();
+}
+
+SimulatedProcess::History& SimulatedProcess::get_history() {
+  if (!history_) history_ = std::make_unique<History>();
+  return *history_;
 }
 
 bool SimulatedProcess::is_stopped() const {
@@ -73,8 +93,8 @@ bool SimulatedProcess::is_stopped() const {
 }
 
 std::vector<StopHolder>& SimulatedProcess::get_holders() {
-  if (!history_) history_ = std::make_unique<History>();
-  std::erase_if(history_->holders, [](const StopHolder& holder) { return holder.expiry <= Clock::now(); });
+  std::erase_if(get_history().holders,
+                [](const StopHolder& holder) { return holder.expiry <= Clock::now(); });
   if (history_->holders.empty()) history_->stop_time = Clock::now();
   return history_->holders;
 }
@@ -96,6 +116,7 @@ void SimulatedProcess::apply_signal(int signal_number) {
     case SIGABRT:
       state_ = State::kExited;
       ++context_->exited_process_count;
+      get_history().events.publish_exit(signal_number);
       break;
     default:
       break;  // The process handles every other signal.
@@ -103,8 +124,7 @@ void SimulatedProcess::apply_signal(int signal_number) {
 }
 
 void SimulatedProcess::record_command(std::string_view line) {
-  if (!history_) history_ = std::make_unique<History>();
-  if (step_count_ > history_->step_count)
+  if (step_count_ > get_history().step_count)
     history_->lines += fmt::format("{}\n", step_count_ - history_->step_count);
   history_->step_count = step_count_;
   history_->lines.append(line).push_back('\n');

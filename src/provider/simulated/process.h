@@ -11,6 +11,7 @@
 #include "base/common/control_command.h"
 #include "base/common/lease_set.h"
 #include "base/evidence/evidence.h"
+#include "provider/entry/event_publisher.h"
 #include "provider/simulated/workload_table.h"
 
 namespace tgfs {
@@ -58,6 +59,10 @@ class SimulatedProcess {
   Status apply_command(const ControlCommand& command, LeaseOwner owner,
                        std::span<const LeaseOwner> open_owners);
 
+  std::shared_ptr<EventQueue> create_event_queue();
+  // No timer ends a lease, so its end is published only here or by the next command.
+  void publish_state();
+
   Bytes read_stack() const { return read_main_stack(StackForm::kPlain); }
   Bytes read_stack_source() const { return read_main_stack(StackForm::kSource); }
   Bytes read_thread_stacks() const { return read_all_stacks(StackForm::kWithHeader); }
@@ -82,6 +87,7 @@ class SimulatedProcess {
     uint64_t step_count = 0;
     std::vector<StopHolder> holders;
     TimePoint stop_time;  // When the first of `holders` was added.
+    EventPublisher events;
   };
 
   const ProcessRow& get_threads() const;
@@ -95,6 +101,7 @@ class SimulatedProcess {
   void apply_signal(int signal_number);
   bool is_stopped() const;
   evidence::Wait get_wait() const;
+  History& get_history();
   // Without the expired leases.
   std::vector<StopHolder>& get_holders();
   void record_command(std::string_view line);

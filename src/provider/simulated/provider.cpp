@@ -98,6 +98,28 @@ class EvidenceFile final : public Entry {
   std::optional<uint64_t> first_step_count_;
 };
 
+class EventFile final : public Entry {
+ public:
+  EventFile(std::shared_ptr<const JobContext> job, SimulatedProcess& process)
+      : job_(std::move(job)), process_(process), queue_(process.create_event_queue()) {}
+
+  Attributes get_attributes() const override { return kReadOnlyFileAttributes; }
+  uint64_t get_ordering_key() const override { return process_.get_pid(); }
+
+  EventQueue* get_event_queue() override {
+    process_.publish_state();
+    return queue_.get();
+  }
+  Result<Bytes> read(const ByteRange& range, Blocking /*blocking*/) override {
+    return select_range(make_bytes(get_event_queue()->format_events()), range);
+  }
+
+ private:
+  std::shared_ptr<const JobContext> job_;  // Owns the process.
+  SimulatedProcess& process_;
+  std::shared_ptr<EventQueue> queue_;
+};
+
 // The directory and its `stack` are parts of their LocalJob, so that opening all stacks allocates nothing.
 class ProcessDirectory final : public Directory {
  public:
@@ -113,6 +135,7 @@ class ProcessDirectory final : public Directory {
     std::vector<DirectoryEntry> entries;
     entries.reserve(kFiles.size());
     entries.push_back({std::string(kEvidenceName), kReadOnlyFileAttributes});
+    entries.push_back({std::string(kEventsFileName), kReadOnlyFileAttributes});
     for (const FileDefinition& file : kFiles)
       entries.push_back({std::string(file.name), file.get_attributes()});
     if (has_children_directory()) entries.push_back({std::string(kChildrenName), kDirectoryAttributes});
@@ -165,6 +188,7 @@ Result<EntryPointer> ProcessDirectory::find_child(std::string_view name, Blockin
   std::shared_ptr<const LocalJob> job = share_job(process_);
   if (name == kStackFile.name) return EntryPointer(std::move(job), &stack_file_);
   if (name == kEvidenceName) return std::make_shared<EvidenceFile>(std::move(job), process_);
+  if (name == kEventsFileName) return std::make_shared<EventFile>(std::move(job), process_);
   if (name == kChildrenName && has_children_directory()) {
     std::vector<NamedEntry> children;
     for (ProcessDirectory& child : job->get_children(process_)) {

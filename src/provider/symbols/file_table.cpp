@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "provider/symbols/code_locations.h"
 #include "provider/symbols/jit_descriptor.h"
 #include "provider/symbols/line_table.h"
 #include "provider/symbols/name_table.h"
@@ -25,6 +26,10 @@ LoadedTable load_table(DebugFileSearch& search, const QueryParameters& parameter
       return load_jit_descriptor_table(search);
     case Topic::kExternalVariable:
       return load_external_variable_table(search);
+    case Topic::kFunctionAddresses:
+      return load_function_address_table(search);
+    case Topic::kLineAddresses:
+      return load_line_address_table(search);
     case Topic::kFrameRules:
       return load_rule_table(search);
     case Topic::kFrameVariables:

@@ -15,7 +15,9 @@ enum class Topic : uint8_t {
   kGlobalVariable,
   kJitDescriptor,
   kExternalVariable,
-  kFileName
+  kFileName,
+  kFunctionAddresses,
+  kLineAddresses
 };
 
 // What a resolver has loaded from a file for one topic. Not thread-safe.

@@ -2,6 +2,7 @@
 
 #include "base/common/event_log.h"
 #include "base/common/parsing.h"
+#include "vfs/namespace/event_file.h"
 #include "vfs/namespace/generated_file.h"
 #include "vfs/namespace/mount_writer.h"
 #include "vfs/namespace/read_ahead.h"
@@ -356,6 +357,7 @@ void resolve_file_traits(GroupService& service, const Path& path, int flags, boo
   }
   traits.is_followed = !is_merged_path(path) && has_literal_component(path, 2, "follow");
   traits.is_uploaded = !is_merged_path(path) && has_literal_component(path, 2, "upload");
+  traits.has_events = is_group && is_event_group(path);
   traits.has_explicit_quorum = path.options.quorum.is_explicit;
   if (is_group || kind != PathKind::kUnknown) return on_done(traits);
   service.stat_path(
@@ -373,6 +375,7 @@ void resolve_file_traits(GroupService& service, const Path& path, int flags, boo
 }
 
 OpenFilePointer create_member_file(ScopedGroup group, MemberFileTraits traits) {
+  if (traits.has_events) return create_event_file(std::move(group));
   if (group.get_service().is_control_group(group.get_handle())) traits.kind = PathKind::kControlFile;
   return std::make_shared<MemberFile>(std::move(group), traits);
 }

@@ -14,6 +14,7 @@ struct MemberFileTraits {
   bool has_explicit_quorum = false;
   bool is_followed = false;              // The members are files of `follow/`.
   bool is_uploaded = false;              // They are files of `upload/`, which stage their own content.
+  bool has_events = false;               // They are the `events` of processes.
   std::optional<uint64_t> write_offset;  // The option `offset`.
   std::optional<Error> pin_error;        // In a named group, why a member's file was not opened.
 };

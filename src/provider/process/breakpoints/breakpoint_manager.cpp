@@ -1,0 +1,161 @@
+#include "provider/process/breakpoints/breakpoint_manager.h"
+
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+
+#include "base/common/event_log.h"
+#include "base/common/isolated_fork.h"
+#include "provider/process/breakpoints/locations.h"
+#include "provider/process/capture/thread_capture.h"
+
+namespace tgfs::process {
+namespace {
+
+constexpr timeval kResponseTimeout{.tv_sec = 3};
+constexpr Duration kCaptureTimeout = std::chrono::seconds(2);
+constexpr std::array kCrashSignals = {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT, SIGTRAP, SIGSYS};
+
+template <typename Message>
+Result<Message> receive_message(const FileDescriptor& socket) {
+  std::string buffer(kMaxHolderMessageBytes, '\0');
+  const ssize_t size = TEMP_FAILURE_RETRY(recv(socket.get(), buffer.data(), buffer.size(), 0));
+  if (size < 0) return make_system_error("recv");
+  return decode_value<Message>({buffer.data(), static_cast<size_t>(size)});
+}
+
+Result<uint64_t> read_first_argument(const Process& process, pid_t thread_id, ModuleCache& modules) {
+  auto address_space = open_address_space(process, modules);
+  if (!address_space) return forward_error(address_space);
+  const CaptureResult threads = capture_threads(
+      *address_space, ThreadSelection::kMain, {},
+      {.thread_id = thread_id, .traces_stopped_thread = true, .deadline = Clock::now() + kCaptureTimeout});
+  if (!threads) return forward_error(threads);
+  const std::optional<uint64_t> value = threads->front().snapshot.registers[arch::kFirstArgumentRegister];
+  return value ? Result<uint64_t>(*value) : make_error(ENODATA, "the thread's registers are unknown");
+}
+
+}  // namespace
+
+Status BreakpointManager::set_breakpoint(const Process& process, Breakpoint breakpoint, std::string path,
+                                         QueryContext& queries) {
+  if (const Status status = check_can_stop(process); !status) return status;
+  auto address_space = open_address_space(process, modules_);
+  if (!address_space) return forward_error(address_space);
+  auto addresses = find_breakpoint_addresses(*address_space, breakpoint.location, queries);
+  if (!addresses || addresses->empty()) return addresses.map([](const auto& /*addresses*/) {});
+  breakpoint.addresses = std::move(*addresses);
+  // Before the first hit.
+  events_.set_has_breakpoints(process.get_key(), true);
+  return send_request(process, std::move(breakpoint), std::move(path));
+}
+
+Status BreakpointManager::clear_breakpoints(const Process& process, std::string_view location,
+                                            std::string_view lease_name) {
+  return send_request(process, {std::string(location), std::string(lease_name)}, "");
+}
+
+Status BreakpointManager::send_request(const Process& process, Breakpoint breakpoint, std::string path) {
+  const std::lock_guard lock(mutex_);
+  if (holder_pid_ != 0 && waitpid(holder_pid_, nullptr, WNOHANG) != 0) holder_pid_ = 0;
+  if (holder_pid_ == 0 && breakpoint.addresses.empty()) return {};
+  if (is_shut_down_) return make_error(ESHUTDOWN, "the session is ending");
+  if (const Status status = holder_pid_ == 0 ? start_holder() : Status(); !status) return status;
+  const ProcessId id = get_process_id(process);
+  const std::string request =
+      encode_value(HolderRequest{++request_count_, id.key, id.inode, std::move(path), std::move(breakpoint)});
+  if (send(socket_.get(), request.data(), request.size(), MSG_DONTWAIT | MSG_NOSIGNAL) < 0)
+    return make_system_error(fmt::format("cannot reach the holder of breakpoints, PID {}", holder_pid_));
+  for (;;) {
+    const auto response = receive_message<HolderResponse>(socket_);
+    if (!response)
+      return make_error(EINPROGRESS, "the holder of breakpoints, PID {}, has not responded", holder_pid_);
+    if (response->number == request_count_)
+      return response->error ? tl::unexpected(*response->error) : Status();
+  }
+}
+
+Status BreakpointManager::start_holder() try {
+  auto requests = create_socket_pair(SOCK_SEQPACKET);
+  auto reports = requests ? create_socket_pair(SOCK_SEQPACKET) : forward_error(requests);
+  if (!reports) return forward_error(reports);
+  setsockopt(requests->first.get(), SOL_SOCKET, SO_RCVTIMEO, &kResponseTimeout, sizeof kResponseTimeout);
+  readers_.emplace_back([this, socket = std::move(reports->first)] { read_reports(socket); });
+  const auto pid = fork_isolated_child({.has_own_session = true},
+                                       {{{requests->second.get(), kHolderRequestDescriptor},
+                                         {reports->second.get(), kHolderReportDescriptor}}},
+                                       [server = controller_.get_identity(), server_pid = getpid()] {
+                                         run_breakpoint_holder(server, server_pid);
+                                       });
+  if (!pid) return forward_error(pid);
+  holder_pid_ = *pid;
+  socket_ = std::move(requests->first);
+  return {};
+} catch (const std::system_error& error) {
+  return make_error(EAGAIN, "cannot start the thread that receives breakpoint hits: {}", error.what());
+}
+
+void BreakpointManager::end_breakpoints() {
+  const std::lock_guard lock(mutex_);
+  is_shut_down_ = true;
+  socket_.reset();
+  if (holder_pid_ == 0) return;
+  kill(holder_pid_, SIGCONT);
+  wait_for_child(std::exchange(holder_pid_, 0));
+}
+
+void BreakpointManager::read_reports(const FileDescriptor& socket) {
+  std::set<uint64_t> keys;  // Of the processes that have breakpoints.
+  while (const auto report = receive_message<HolderReport>(socket)) {
+    const uint64_t key = report->process_key;
+    if (!report->hit_breakpoints.empty()) handle_hit(*report);
+    for (const std::string& location : report->ended_locations)
+      events_.publish_notice(key, "cleared " + location);
+    keys.erase(key);
+    if (report->has_breakpoints) keys.insert(key);
+    events_.set_has_breakpoints(key, report->has_breakpoints);
+  }
+  for (const uint64_t key : keys) {
+    events_.publish_notice(key, "cleared");
+    events_.set_has_breakpoints(key, false);
+  }
+}
+
+void BreakpointManager::handle_hit(const HolderReport& report) {
+  const auto process = Process::reopen(report.process_key, report.process_inode);
+  if (!process) return;
+  std::ignore = controller_.adopt_hit(**process);
+  std::set<std::string> texts;
+  for (const Breakpoint& breakpoint : report.hit_breakpoints) {
+    if (breakpoint.location != kCrashLocation) {
+      texts.insert("breakpoint " + breakpoint.location);
+    } else if (const auto detail = describe_crash(**process, report, breakpoint)) {
+      texts.insert("crash " + *detail);
+      // A handler raises the signal again.
+      std::ignore = clear_breakpoints(**process, kCrashLocation, breakpoint.lease_name);
+    } else {
+      std::ignore =
+          controller_.apply_command(**process, {.data = "release", .lease_owner = breakpoint.owner}, nullptr);
+    }
+  }
+  for (const std::string& text : texts) {
+    log_event("PID {} is held: {}", (*process)->get_pid(), text);
+    events_.publish_hit(*process, text);
+  }
+}
+
+std::optional<std::string> BreakpointManager::describe_crash(const Process& process,
+                                                             const HolderReport& report,
+                                                             const Breakpoint& breakpoint) {
+  if (report.address != breakpoint.addresses.front()) return "MPI_Abort";
+  const auto argument = read_first_argument(process, static_cast<pid_t>(report.thread_id), modules_);
+  // The process's exit shows a crash that is missed here.
+  if (!argument)
+    log_event("cannot read the signal that PID {} raises: {}", process.get_pid(), argument.error().message);
+  const auto signal_number = static_cast<int>(argument.value_or(0));
+  if (std::ranges::count(kCrashSignals, signal_number) == 0) return std::nullopt;
+  return format_signal_name(signal_number);
+}
+
+}  // namespace tgfs::process

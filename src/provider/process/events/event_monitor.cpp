@@ -1,0 +1,200 @@
+#include "provider/process/events/event_monitor.h"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/ioctl.h>
+#include <sys/syscall.h>
+
+#include "provider/process/stop_state.h"
+
+namespace tgfs::process {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kPollInterval = 100ms;
+constexpr Duration kMaxWaitTime = 1s;
+// Of a process that has breakpoints, before its stop counts as another program's.
+constexpr int kMinStoppedPollCount = 3;
+
+// `struct pidfd_info` of Linux 6.15.
+struct PidfdInfo {
+  static constexpr uint64_t kExitFlag = 1U << 3U;
+
+  uint64_t mask = kExitFlag;
+  uint64_t cgroup_id = 0;
+  std::array<uint32_t, 11> ids{};
+  int32_t exit_code = 0;
+};
+constexpr unsigned long kPidfdGetInfo = _IOWR(0xFF, 11, PidfdInfo);
+
+// Returns -1 if the parent has reaped the process, and the kernel is older than 6.15.
+int read_wait_status(const Process& process, const FileDescriptor& pidfd) {
+  if (const auto stat = process.read_stat(); stat && stat->is_zombie())
+    return static_cast<int>(stat->exit_code);
+  PidfdInfo info;
+  const bool is_known =
+      ioctl(pidfd.get(), kPidfdGetInfo, &info) == 0 && (info.mask & PidfdInfo::kExitFlag) != 0;
+  return is_known ? info.exit_code : -1;
+}
+
+// Returns nothing if the state is in transition or cannot be read, and ESRCH after the exit.
+Result<std::optional<bool>> read_is_stopped(const Process& process, bool was_stopped) {
+  // Unlike `stat`, `status` never waits for an execve.
+  const auto status = read_thread_status(process, process.get_pid());
+  if (!status) return process.has_exited() ? forward_error(status) : Result<std::optional<bool>>();
+  if (status->has_exited() && status->thread_count <= 1) return make_exited_error();
+  const bool seems_stopped = status->state == 'T' || status->state == 't';
+  if (!status->has_exited() && (was_stopped ? status->state == 'T' : !seems_stopped)) return was_stopped;
+  // Invariant: the ptrace stop of a read is no event.
+  const Result<StopState> state = read_stop_state(process);
+  if (!state || state == StopState::kStopping) return std::nullopt;
+  // Under strace, a process is in a ptrace stop at each system call.
+  if (state == StopState::kDebugged && !was_stopped) return std::nullopt;
+  return state != StopState::kRunning;
+}
+
+}  // namespace
+
+EventMonitor::EventMonitor()
+    : waiter_(std::make_shared<EventQueue::Waiter>(
+          [events = event_count_, seen_count = std::make_shared<std::atomic<uint32_t>>()] {
+            events->wait_for_event(*seen_count, Clock::now() + kMaxWaitTime);
+            *seen_count = events->get_count();
+          })) {}
+
+EventMonitor::~EventMonitor() {
+  thread_.request_stop();
+  eventfd_write(wakeup_.get(), 1);
+}
+
+Result<std::shared_ptr<EventQueue>> EventMonitor::create_queue(const ProcessPointer& process) {
+  std::unique_lock lock(mutex_);
+  const bool is_new = !processes_.contains(process->get_key());
+  const auto monitored = add_process(process);
+  if (!monitored) return forward_error(monitored);
+  auto queue = (*monitored)->publisher.create_queue(waiter_);
+  lock.unlock();
+  if (is_new) observe_process(**monitored, /*is_first_observation=*/true);
+  return queue;
+}
+
+Result<EventMonitor::MonitoredPointer> EventMonitor::add_process(const ProcessPointer& process) try {
+  if (const auto position = processes_.find(process->get_key()); position != processes_.end())
+    return position->second;
+  if (!wakeup_) wakeup_.reset(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!wakeup_) return make_system_error("eventfd");
+  FileDescriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, process->get_pid(), 0)));
+  if (!pidfd && (errno == EMFILE || errno == ENFILE)) return make_system_error("pidfd_open");
+  if (process->has_exited()) pidfd.reset();  // It may be that of a later process.
+  if (!thread_.joinable()) thread_ = std::jthread(std::bind_front(&EventMonitor::poll_processes, this));
+  eventfd_write(wakeup_.get(), 1);
+  return processes_[process->get_key()] =
+             std::make_shared<MonitoredProcess>(MonitoredProcess{process, std::move(pidfd)});
+} catch (const std::system_error& error) {
+  return make_error(EAGAIN, "cannot start the thread that observes events: {}", error.what());
+}
+
+void EventMonitor::publish_state(uint64_t key, bool is_stopped) {
+  const std::lock_guard lock(mutex_);
+  const auto position = processes_.find(key);
+  if (position == processes_.end() || position->second->publisher.is_stopped() == is_stopped) return;
+  EventPublisher& publisher = position->second->publisher;
+  is_stopped ? publisher.publish_stop() : publisher.publish_continuation();
+  record_change(*position->second);
+}
+
+void EventMonitor::publish_hit(const ProcessPointer& process, std::string text) {
+  const std::lock_guard lock(mutex_);
+  std::ignore = add_process(process).map([&](const MonitoredPointer& monitored) {
+    monitored->publisher.publish_stop(std::move(text));
+    monitored->is_at_breakpoint = true;
+    record_change(*monitored);
+  });
+}
+
+void EventMonitor::publish_notice(uint64_t key, std::string text) {
+  const std::lock_guard lock(mutex_);
+  const auto position = processes_.find(key);
+  if (position == processes_.end()) return;
+  position->second->publisher.publish_notice(std::move(text));
+  event_count_->add_event();
+}
+
+void EventMonitor::set_has_breakpoints(uint64_t key, bool has_breakpoints) {
+  const std::lock_guard lock(mutex_);
+  keys_with_breakpoints_.erase(key);
+  if (has_breakpoints) keys_with_breakpoints_.insert(key);
+}
+
+void EventMonitor::record_change(MonitoredProcess& monitored) {
+  ++monitored.change_count;
+  monitored.stopped_poll_count = 0;
+  monitored.is_at_breakpoint &= monitored.publisher.is_stopped();
+  event_count_->add_event();
+}
+
+void EventMonitor::observe_process(MonitoredProcess& monitored, bool is_first_observation) {
+  std::unique_lock lock(mutex_);
+  EventPublisher& publisher = monitored.publisher;
+  if (publisher.has_exited()) return;
+  const uint64_t change_count = monitored.change_count;
+  const bool was_stopped = publisher.is_stopped();
+  lock.unlock();
+  const auto is_stopped = read_is_stopped(*monitored.process, was_stopped);
+  const int wait_status = is_stopped ? 0 : read_wait_status(*monitored.process, monitored.pidfd);
+  lock.lock();
+  if (!is_stopped) {
+    publisher.publish_exit(wait_status);
+    return record_change(monitored);
+  }
+  if (monitored.change_count != change_count || is_stopped->value_or(was_stopped) == was_stopped) {
+    monitored.stopped_poll_count = 0;
+    return;
+  }
+  if (!was_stopped && !is_first_observation &&
+      keys_with_breakpoints_.contains(monitored.process->get_key()) &&
+      ++monitored.stopped_poll_count < kMinStoppedPollCount)
+    return;
+  was_stopped ? publisher.publish_continuation() : publisher.publish_stop();
+  record_change(monitored);
+}
+
+void EventMonitor::poll_processes(const std::stop_token& stop_token) {
+  TimePoint poll_time = Clock::now() + kPollInterval;
+  while (!stop_token.stop_requested()) {
+    std::vector<MonitoredPointer> processes;
+    std::vector<pollfd> descriptors;
+    {
+      const std::lock_guard lock(mutex_);
+      std::erase_if(processes_, [](const auto& entry) {
+        return !entry.second->publisher.has_queues() && !entry.second->is_at_breakpoint;
+      });
+      for (const auto& [key, monitored] : processes_) {
+        if (monitored->publisher.has_exited()) continue;
+        processes.push_back(monitored);
+        descriptors.push_back({monitored->pidfd.get(), POLLIN});
+      }
+      descriptors.push_back({wakeup_.get(), POLLIN});
+      if (processes_.empty()) poll_time = kNever;
+    }
+    const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(poll_time - Clock::now());
+    poll(descriptors.data(), descriptors.size(),
+         poll_time == kNever ? -1 : static_cast<int>(std::max<int64_t>(timeout.count(), 0)));
+    if (eventfd_t count = 0; descriptors.back().revents != 0) eventfd_read(wakeup_.get(), &count);
+    // Exits come first, because their status may soon be gone.
+    for (size_t index = 0; index < processes.size(); ++index) {
+      if (descriptors[index].revents == 0) continue;
+      const int wait_status = read_wait_status(*processes[index]->process, processes[index]->pidfd);
+      const std::lock_guard lock(mutex_);
+      processes[index]->publisher.publish_exit(wait_status);
+      record_change(*processes[index]);
+    }
+    if (poll_time != kNever && Clock::now() < poll_time) continue;
+    for (const MonitoredPointer& monitored : processes)
+      observe_process(*monitored, /*is_first_observation=*/false);
+    poll_time = Clock::now() + kPollInterval;
+  }
+}
+
+}  // namespace tgfs::process

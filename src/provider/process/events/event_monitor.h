@@ -1,0 +1,58 @@
+// Observes the exits and stops of the processes that have an open `events` file. See docs/events.md.
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <thread>
+
+#include "base/common/event_count.h"
+#include "provider/entry/event_publisher.h"
+#include "provider/process/process.h"
+
+namespace tgfs::process {
+
+// Linux reports a stop only to the parent, so the stops of other programs are polled. Thread-safe.
+class EventMonitor {
+ public:
+  EventMonitor();
+  ~EventMonitor();
+
+  // May block.
+  Result<std::shared_ptr<EventQueue>> create_queue(const ProcessPointer& process);
+  // For a stop or a continuation that this node server has caused.
+  void publish_state(uint64_t key, bool is_stopped);
+  // `text` is also the first event of a queue that is created during this stop.
+  void publish_hit(const ProcessPointer& process, std::string text);
+  void publish_notice(uint64_t key, std::string text);
+  // A stop of such a process waits for its `publish_hit`.
+  void set_has_breakpoints(uint64_t key, bool has_breakpoints);
+
+ private:
+  struct MonitoredProcess {
+    ProcessPointer process;
+    FileDescriptor pidfd;  // Absent before Linux 5.3.
+    // Guarded by `mutex_`.
+    EventPublisher publisher;
+    uint64_t change_count = 0;  // An observation that overlaps a change is outdated.
+    int stopped_poll_count = 0;
+    bool is_at_breakpoint = false;
+  };
+  using MonitoredPointer = std::shared_ptr<MonitoredProcess>;
+
+  // Requires `mutex_`.
+  Result<MonitoredPointer> add_process(const ProcessPointer& process);
+  void observe_process(MonitoredProcess& monitored, bool is_first_observation);
+  // Requires `mutex_`.
+  void record_change(MonitoredProcess& monitored);
+  void poll_processes(const std::stop_token& stop_token);
+
+  const std::shared_ptr<EventCount> event_count_ = std::make_shared<EventCount>();
+  const std::shared_ptr<const EventQueue::Waiter> waiter_;
+  std::mutex mutex_;
+  std::map<uint64_t, MonitoredPointer> processes_;  // By key.
+  std::set<uint64_t> keys_with_breakpoints_;
+  FileDescriptor wakeup_;  // An eventfd, for a change of `processes_`.
+  std::jthread thread_;    // Started by the first process.
+};
+
+}  // namespace tgfs::process
