@@ -21,11 +21,13 @@ struct BuiltinFilter {
   std::string_view name;
   std::shared_ptr<Filter> (*create)(FilterOptions&);
   bool handles_field = false;  // The filter reads the option `field` itself, and gets the whole content.
+  bool handles_cut = false;
 };
 
 constexpr auto kBuiltinFilters = std::to_array<BuiltinFilter>({
     {"classes", create_classes_filter},
     {"tree", create_tree_filter},
+    {"threads", create_threads_filter, true, true},
     {"sum", create_sum_filter},
     {"min", create_min_filter},
     {"max", create_max_filter},
@@ -69,7 +71,8 @@ struct FilterFactory::State {
     const auto* builtin = std::ranges::find(kBuiltinFilters, spec.name, &BuiltinFilter::name);
     const bool is_builtin = builtin != kBuiltinFilters.end();
     FilterOptions options(spec);
-    Transform cut = create_cut_transform(options, spec.may_read_stacks);
+    Transform cut = is_builtin && builtin->handles_cut ? Transform()
+                                                       : create_cut_transform(options, spec.may_read_stacks);
     Transform field = is_builtin && builtin->handles_field ? Transform() : create_field_transform(options);
     auto filter = is_builtin ? builtin->create(options) : load_plugin(options.get_unused_options());
     if (!filter) return filter;

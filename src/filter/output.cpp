@@ -153,6 +153,15 @@ void Output::add_chunk(std::string text) {
   parts_.push_back({make_bytes(std::move(text))});
 }
 
+Result<ContentParts> render_to_parts(MemoryReservation& memory,
+                                     const std::function<void(Output&)>& render) try {
+  Output output(&memory);
+  render(output);
+  return output.take_parts();
+} catch (const OutputRefusal& refusal) {
+  return tl::unexpected(refusal.error);
+}
+
 std::string format_member_count(uint64_t count) {
   return fmt::format("{} member{}", count, count == 1 ? "" : "s");
 }

@@ -85,6 +85,9 @@ class Output {
   std::string buffer_;
 };
 
+// Returns what `render` appends to an Output that `memory` counts, or the refusal of that memory.
+Result<ContentParts> render_to_parts(MemoryReservation& memory, const std::function<void(Output&)>& render);
+
 // Returns "1 member" or "N members".
 std::string format_member_count(uint64_t count);
 

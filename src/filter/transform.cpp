@@ -118,10 +118,7 @@ class TransformingFilter final : public Filter {
     if (chain.transforms.empty()) chain.may_shorten_lines = transform_.target<GrepTransform>() != nullptr;
     chain.transforms.push_back(&transform_);
     chain.needs_whole_lines = true;
-    if (const auto* grep = transform_.target<GrepTransform>())
-      chain.max_steps_per_byte += grep->pattern.get_max_steps_per_byte();
-    if (const auto* cut = transform_.target<PatternCut>())
-      chain.max_steps_per_byte += cut->pattern.get_max_steps_per_byte();
+    chain.max_steps_per_byte += get_max_steps_per_byte(transform_);
     filter_->append_transforms(chain);
   }
 
@@ -162,6 +159,12 @@ Transform create_cut_transform(FilterOptions& options, bool may_read_stacks) {
   if (!pattern) return {};
   if (may_read_stacks) pattern->ignore_function_ids();
   return PatternCut{std::move(*pattern)};
+}
+
+uint64_t get_max_steps_per_byte(const Transform& transform) {
+  if (const auto* grep = transform.target<GrepTransform>()) return grep->pattern.get_max_steps_per_byte();
+  if (const auto* cut = transform.target<PatternCut>()) return cut->pattern.get_max_steps_per_byte();
+  return 0;
 }
 
 Result<std::string_view> get_field(std::string_view content, std::string_view name) {

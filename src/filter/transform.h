@@ -15,6 +15,9 @@ Transform create_field_transform(FilterOptions& options);
 // `pattern`, `ignore_case`, `invert`, `line_numbers` and `max_count`: keeps the selected lines.
 Transform create_grep_transform(FilterOptions& options);
 
+// Returns that of the regular expression of `transform`, or 0 if it has none.
+uint64_t get_max_steps_per_byte(const Transform& transform);
+
 // Returns the value of the field `name`, or ENODATA.
 Result<std::string_view> get_field(std::string_view content, std::string_view name);
 

@@ -6,17 +6,9 @@
 namespace tgfs {
 namespace {
 
-const std::vector<FilterSpec> kSpecs = {{"classes"},
-                                        {"tree"},
-                                        {"sum"},
-                                        {"min"},
-                                        {"max"},
-                                        {"stats"},
-                                        {"histogram"},
-                                        {"top"},
-                                        {"count"},
-                                        {"concat"},
-                                        {"grep", {{"pattern", "1"}}}};
+const std::vector<FilterSpec> kSpecs = {{"classes"}, {"tree"},   {"sum"},       {"min"},
+                                        {"max"},     {"stats"},  {"histogram"}, {"top"},
+                                        {"count"},   {"concat"}, {"threads"},   {"grep", {{"pattern", "1"}}}};
 
 // Returns the state of a node with three members.
 std::string map_node(Filter& filter, NodeId node, std::string_view content) {

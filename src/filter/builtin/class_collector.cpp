@@ -123,13 +123,7 @@ Result<Chunks> ClassCollector::render(Format format) {
 }
 
 Result<ContentParts> ClassCollector::render_within(Format format, MemoryReservation& memory) {
-  try {
-    Output output(&memory);
-    render_classes(format, output);
-    return output.take_parts();
-  } catch (const OutputRefusal& refusal) {
-    return tl::unexpected(refusal.error);
-  }
+  return render_to_parts(memory, [&](Output& output) { render_classes(format, output); });
 }
 
 void ClassCollector::prune_function_ids(Output& output) {

@@ -5,11 +5,6 @@
 namespace tgfs {
 namespace {
 
-// A content of at most this size is inline in every state, so no node retains it.
-constexpr size_t kMaxAlwaysInlineBytes = 32;
-// A node whose distinct contents total at most this size sends them all inline, which saves the fetch.
-constexpr size_t kMaxInlineBytesPerNode = 512;
-
 template <typename Entries>
 std::string encode_entries(const Entries& entries, size_t label_bytes) {
   constexpr size_t kHeaderBytes = 32;

@@ -14,6 +14,11 @@
 
 namespace tgfs {
 
+// A content of at most this size is inline in every state, so no node retains it.
+inline constexpr size_t kMaxAlwaysInlineBytes = 32;
+// A node whose distinct contents total at most this size sends them all inline, which saves the fetch.
+inline constexpr size_t kMaxInlineBytesPerNode = 512;
+
 // A content, named by its digest or held inline.
 struct ClassEntry {
   Digest digest;

@@ -54,16 +54,34 @@ void append_labels(std::string& output, const EncodedLabels& header, uint64_t ru
   }
 }
 
-void append_range(EncodedLabels& labels, const NodeRange& range) {
-  if (labels.ranges.empty() || labels.ranges.back().get_nodes().end != range.first_node) {
-    labels.ranges.push_back(range);
+}  // namespace
+
+void append_node_range(NodeRanges& ranges, const NodeRange& range) {
+  if (ranges.empty() || ranges.back().get_nodes().end != range.first_node) {
+    ranges.push_back(range);
     return;
   }
-  labels.ranges.back().node_count += range.node_count;
-  labels.ranges.back().member_count += range.member_count;
+  ranges.back().node_count += range.node_count;
+  ranges.back().member_count += range.member_count;
 }
 
-}  // namespace
+RangeSet collect_nodes(const NodeRanges& ranges) {
+  RangeSet nodes;
+  uint64_t node_count = 0;
+  for (const NodeRange& range : ranges) {
+    nodes.insert_range(range.first_node, range.get_nodes().end);
+    node_count += range.node_count;
+  }
+  if (nodes.size() != node_count) throw DecodeError("node ranges overlap");
+  return nodes;
+}
+
+Range get_checked_indexes(const NodeRange& range, const MemberTable& members) {
+  const Range indexes = members.get_indexes(range.get_nodes());
+  if (indexes.end - indexes.begin != range.member_count)
+    throw DecodeError("member count differs from the group's");
+  return indexes;
+}
 
 uint64_t EncodedLabels::count_members() const {
   uint64_t count = 0;
@@ -121,7 +139,7 @@ void encode_labels(std::string& output, const EncodedLabels& header, std::span<c
   uint64_t run_count = 0;
   uint64_t member_count = 0;
   for (const EncodedLabels& input : inputs) {
-    for (const NodeRange& range : input.ranges) append_range(header, range);
+    for (const NodeRange& range : input.ranges) append_node_range(header.ranges, range);
     run_count += input.get_max_run_count();
     member_count += input.count_members();
   }

@@ -35,9 +35,16 @@ struct NodeRange {
   TGFS_FIELDS(first_node, node_count, member_count)
 };
 
+using NodeRanges = absl::InlinedVector<NodeRange, 1>;
+
+void append_node_range(NodeRanges& ranges, const NodeRange& range);
+// These two throw DecodeError if the ranges overlap, or if `members` has another member count.
+RangeSet collect_nodes(const NodeRanges& ranges);
+Range get_checked_indexes(const NodeRange& range, const MemberTable& members);
+
 // Points into the state that it was decoded from.
 struct EncodedLabels {
-  absl::InlinedVector<NodeRange, 1> ranges;  // In the order of the labels, which need not be node order.
+  NodeRanges ranges;  // In the order of the labels, which need not be node order.
   uint32_t max_label = 0;
   uint64_t packed_run_count = 0;  // 0 if `data` is run-length encoded, else an upper bound of its run count.
   std::string_view data;

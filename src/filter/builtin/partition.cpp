@@ -16,24 +16,6 @@ constexpr uint32_t kMinMeanRunLength = 32;
 
 constexpr uint32_t kLabelsPerTask = 1 << 16;
 
-RangeSet collect_nodes(const EncodedLabels& labels) {
-  RangeSet nodes;
-  uint64_t node_count = 0;
-  for (const NodeRange& range : labels.ranges) {
-    nodes.insert_range(range.first_node, range.get_nodes().end);
-    node_count += range.node_count;
-  }
-  if (nodes.size() != node_count) throw DecodeError("node ranges overlap");
-  return nodes;
-}
-
-Range get_checked_indexes(const NodeRange& range, const MemberTable& members) {
-  const Range indexes = members.get_indexes(range.get_nodes());
-  if (indexes.end - indexes.begin != range.member_count)
-    throw DecodeError("member count differs from the group's");
-  return indexes;
-}
-
 // Consecutive labels of a state whose members have consecutive table indexes.
 struct LabelSlice {
   uint32_t position = 0;
@@ -171,7 +153,7 @@ std::vector<std::string> fold_labels(std::vector<Element>& array, const NameTabl
   std::vector<std::vector<LabelSummary>> summaries;
   RangeSet all_nodes = nodes_;
   for (const EncodedLabels& labels : states) {
-    const RangeSet nodes = collect_nodes(labels);
+    const RangeSet nodes = collect_nodes(labels.ranges);
     if (!(nodes & all_nodes).empty()) throw DecodeError("states cover the same node");
     all_nodes |= nodes;
     summaries.emplace_back(size_t{labels.max_label} + 1);
@@ -214,7 +196,7 @@ void Partition::convert_to_array() {
                                             std::span<const std::vector<uint32_t>> translations) {
   uint64_t run_count = 0;
   for (size_t index = 0; index < states.size(); ++index) {
-    nodes_ |= collect_nodes(states[index]);
+    nodes_ |= collect_nodes(states[index].ranges);
     max_label_ = std::max(max_label_, std::ranges::max(translations[index]));
     run_count += states[index].get_max_run_count();
   }

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "protocol/node_server/process_files.h"
+
 namespace tgfs {
 namespace {
 
@@ -12,9 +14,15 @@ constexpr uint64_t kMaxDirectBytes = uint64_t{1} << 20;
 
 bool try_direct_read(NodeResources& resources, const OperationContext& context, const ByteRange& range,
                      std::span<const EntryPointer> members, Filter& filter) {
+  std::vector<EntryPointer> files;
+  std::optional<ChildFiles> children;
+  if (filter.reads_children()) {
+    files.assign(members.begin(), members.end());
+    if (children = append_children_at_once(files); !children) return false;
+  }
   ImmediateContents contents;
-  if (filter.may_block() ||
-      !resources.queries.read_at_once(members, range, context.number, contents, filter.needs_function_ids()))
+  if (filter.may_block() || !resources.queries.read_at_once(children ? files : members, range, context.number,
+                                                            contents, filter.needs_function_ids()))
     return false;
   uint64_t byte_count = 0;
   for (const Result<Bytes>& content : contents) byte_count += content->owner ? content->view.size() : 0;
@@ -25,11 +33,15 @@ bool try_direct_read(NodeResources& resources, const OperationContext& context, 
   if (!memory) return false;
 
   Result<NodeResult> result;
-  auto state = filter.map_members(context.node, contents, result->retained);
+  const std::span member_contents(contents.data(), members.size());
+  auto state =
+      children ? filter.map_with_children(context.node, member_contents, children->take_contents(contents),
+                                          result->retained, /*may_use_cache=*/true)
+               : filter.map_members(context.node, contents, result->retained);
   if (!state) return false;
   result->state = std::move(*state);
   result->hold_reservation(std::move(*memory));
-  result->failures = collect_failures(context.node, contents, /*is_write=*/false);
+  result->failures = collect_failures(context.node, member_contents, /*is_write=*/false);
   resources.handler.finish_operation(context, std::move(result));
   return true;
 }

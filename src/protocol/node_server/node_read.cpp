@@ -9,6 +9,7 @@
 #include "base/common/charged_text.h"
 #include "filter/content_stream.h"
 #include "protocol/node_server/member_calls.h"
+#include "protocol/node_server/process_files.h"
 #include "provider/entry/basic_entries.h"
 
 namespace tgfs {
@@ -27,8 +28,9 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
  public:
   using Members = MemberCalls::Entries;
 
+  // The last of `members` are those that `children` describes.
   NodeRead(NodeResources& resources, const OperationContext& context, ReadOperation&& operation,
-           std::shared_ptr<const Members> members, std::shared_ptr<Filter> filter)
+           std::shared_ptr<const Members> members, std::shared_ptr<Filter> filter, ChildFiles children = {})
       : resources_(resources),
         budget_(resources.budget),
         device_budgets_(resources.device_budgets),
@@ -38,6 +40,7 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
         filter_name_(std::move(operation.filter.name)),
         filter_(std::move(filter)),
         members_(std::move(members)),
+        children_(std::move(children)),
         calls_(
             members_, relative_path_,
             [this](SuspendedReads& reads, size_t index, Entry& file, Blocking blocking) {
@@ -258,8 +261,12 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
     // A plug-in's request holds a copy of the contents.
     MemoryReservation request_memory(budget_);
     if (filter_->may_block()) reserve_copies(contents, request_memory);
-    auto state = is_whole ? filter_->map_members(context_.node, contents, result.retained)
-                          : filter_->map_transformed(context_.node, contents, result.retained);
+    const std::vector<ChildContent> children = children_.take_contents(contents);
+    contents.resize(contents.size() - children_.parent_indexes.size());
+    auto state = !children.empty() ? filter_->map_with_children(context_.node, contents, children,
+                                                                result.retained, is_whole)
+                 : is_whole        ? filter_->map_members(context_.node, contents, result.retained)
+                                   : filter_->map_transformed(context_.node, contents, result.retained);
     if (state && !early.state.empty()) {
       state = state->empty() ? early.state
                              : filter_->merge_states(std::array<std::string_view, 2>{early.state, *state});
@@ -270,9 +277,14 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
     result.hold_reservation(memory);
     result.failures = collect_failures(context_.node, contents, /*is_write=*/false);
     for (const auto& [index, cause] : undecided_causes_) {
+      if (index >= contents.size()) {
+        children_.add_cause(index - contents.size(), cause);
+        continue;
+      }
       add_failure(result.failures,
                   {Outcome::kOk, cause, {}, RangeSet::from_value(pack_member_id({context_.node, index}))});
     }
+    children_.report_causes(context_.node, contents, result.failures);
     return result;
   }
 
@@ -322,6 +334,7 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
   std::shared_ptr<Filter> filter_;
   bool needs_function_ids_ = filter_->needs_function_ids();
   std::shared_ptr<const Members> members_;
+  ChildFiles children_;
   MemberCalls calls_;                           // Of all members.
   std::map<uint32_t, Error> undecided_causes_;  // By member index.
   TransformChain chain_;
@@ -365,8 +378,20 @@ std::shared_ptr<MemoryBudget> DeviceBudgets::get_budget(uint64_t device_id) {
 void start_node_read(NodeResources& resources, const OperationContext& context, ReadOperation&& operation,
                      std::shared_ptr<const std::vector<EntryPointer>> members,
                      std::shared_ptr<Filter> filter) {
-  std::make_shared<NodeRead>(resources, context, std::move(operation), std::move(members), std::move(filter))
-      ->read_all_members();
+  if (!filter->reads_children()) {
+    return std::make_shared<NodeRead>(resources, context, std::move(operation), std::move(members),
+                                      std::move(filter))
+        ->read_all_members();
+  }
+  std::vector<std::string> relative_path = std::exchange(operation.files.relative_path, {});
+  find_process_files(resources, context, std::move(members), std::move(relative_path),
+                     [&resources, context, operation = std::move(operation), filter = std::move(filter)](
+                         std::vector<EntryPointer> files, ChildFiles children) mutable {
+                       std::make_shared<NodeRead>(resources, context, std::move(operation),
+                                                  std::make_shared<NodeRead::Members>(std::move(files)),
+                                                  filter, std::move(children))
+                           ->read_all_members();
+                     });
 }
 
 }  // namespace tgfs

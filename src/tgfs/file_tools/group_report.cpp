@@ -38,7 +38,9 @@ std::optional<std::string> unescape_lines(std::string_view text) {
 // each instead. A class starts a line, which no string can.
 nlohmann::json parse_document(const Bytes& bytes, std::vector<Bytes>& sets) {
   std::string_view text = bytes.view;
-  if (text.find("\n  \"filter\": \"classes\",") == std::string_view::npos) return nlohmann::json::parse(text);
+  const bool has_classes = text.find("\n  \"filter\": \"classes\",") != std::string_view::npos;
+  if (!has_classes && text.find("\n  \"filter\": \"threads\",") == std::string_view::npos)
+    return nlohmann::json::parse(text);
   std::string remainder;
   // If the string field `key` is next, `store_value` may take its text and return an index.
   const auto bypass_field = [&](std::string_view key, const auto& store_value) {
@@ -48,15 +50,17 @@ nlohmann::json parse_document(const Bytes& bytes, std::vector<Bytes>& sets) {
     remainder += index ? fmt::format("{}{}", key, *index) : text.substr(0, end + 1);
     text.remove_prefix(end + 1);
   };
-  constexpr std::string_view kClassStart = "\n    {\"count\": ";
+  constexpr std::string_view kItemStart = "\n    {";
+  constexpr std::string_view kMembersKey = R"(, "members": )";
   constexpr size_t kMinBypassedSetBytes = 1024;
   std::vector<std::string> contents;
-  for (size_t start = text.find(kClassStart); start != std::string_view::npos;
-       start = text.find(kClassStart)) {
-    const size_t key_start = std::min(text.find(',', start), text.size());
+  text.remove_prefix(remainder.assign(text.substr(0, text.find("\n  \"result\": "))).size());
+  for (size_t start = text.find(kItemStart); start != std::string_view::npos; start = text.find(kItemStart)) {
+    // A string has a backslash before each of its quotes.
+    const size_t key_start = std::min(text.find(kMembersKey, start), text.size());
     remainder += text.substr(0, key_start);
     text.remove_prefix(key_start);
-    bypass_field(R"(, "members": )", [&](std::string_view set) -> std::optional<size_t> {
+    bypass_field(kMembersKey, [&](std::string_view set) -> std::optional<size_t> {
       if (set.size() < kMinBypassedSetBytes) return std::nullopt;
       sets.push_back({set, bytes.owner});
       return sets.size() - 1;
@@ -120,8 +124,7 @@ std::vector<ContentClass> GroupReport::get_classes() const {
 std::vector<SharedClass> GroupReport::get_shared_classes() const {
   std::vector<SharedClass> classes;
   for (const nlohmann::json& item : document.at("result")) {
-    const nlohmann::json& set = item.at("members");
-    const Bytes members = set.is_number() ? long_sets.at(set) : make_bytes(set);
+    const Bytes members = get_set(item.at("members"));
     classes.push_back({item.at("count"), members, item.value("content", "")});
     if (item.contains("content_base64"))
       absl::Base64Unescape(item.value("content_base64", ""), &classes.back().content);

@@ -34,12 +34,17 @@ struct SharedClass {
 struct GroupReport {
   nlohmann::json document;
   std::vector<Problem> problems;  // Names every member that is not `ok`, and everything that is missing.
-  // The long sets of the filter `classes`. In `document`, such a class has the index as its "members".
+  // The long sets of the filters `classes` and `threads`. In `document`, such an item has the index as its
+  // "members".
   std::vector<Bytes> long_sets;
 
   uint64_t get_member_count() const { return document.at("member_count"); }
   // `outcome` is "ok", "failed", "timed_out", "unknown" or "omitted".
   std::string get_members(const char* outcome) const { return document.at("members").at(outcome); }
+  // Returns the text of the "members" of an item of the result.
+  Bytes get_set(const nlohmann::json& set) const {
+    return set.is_number() ? long_sets.at(set) : make_bytes(set);
+  }
   // For the filters `classes` and `grep`.
   std::vector<ContentClass> get_classes() const;
   std::vector<SharedClass> get_shared_classes() const;

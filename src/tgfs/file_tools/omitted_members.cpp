@@ -32,7 +32,12 @@ void add_part(Json& document, Json part) {
   for (Json& error : part.at("errors")) {
     if (std::ranges::find(errors, error) == errors.end()) errors.push_back(std::move(error));
   }
-  for (Json& entry : part.at("result")) document.at("result").push_back(std::move(entry));
+  const size_t first_index = document.at("result").size();
+  for (Json& entry : part.at("result")) {
+    if (const auto parent = entry.find("parent"); parent != entry.end() && parent->is_number())
+      *parent = first_index + parent->get<size_t>();
+    document.at("result").push_back(std::move(entry));
+  }
   const auto is_empty = [](const Json& set) { return set.get_ref<const std::string&>().empty(); };
   if (errors.empty() && is_empty(members["omitted"]) && is_empty(document.at("missing_nodes")) &&
       is_empty(document.at("missing_members"))) {

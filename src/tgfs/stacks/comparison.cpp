@@ -3,7 +3,7 @@
 #include <re2/re2.h>
 
 #include "base/common/function_ids.h"
-#include "tgfs/stacks/range_union.h"
+#include "base/sets/range_union.h"
 #include "tgfs/stacks/render.h"
 
 namespace tgfs::stacks {

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/common/prefix_tree.h"
-#include "tgfs/stacks/range_union.h"
+#include "base/sets/range_union.h"
 
 namespace tgfs::stacks {
 namespace {

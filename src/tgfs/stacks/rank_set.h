@@ -20,7 +20,10 @@ class RankSet {
   bool empty() const { return size_ == 0; }
   uint64_t front() const;
   uint64_t back() const;
-  bool has_text(std::string_view text) const { return text_.view == text; }
+  // If true, the sets are equal.
+  bool has_text_of(const RankSet& other) const {
+    return !text_.view.empty() && text_.view == other.text_.view;
+  }
 
   const RangeSet& get_values() const;
   RangeSet select_below(uint64_t end) const;

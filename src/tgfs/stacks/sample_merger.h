@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "base/common/thread_roles.h"
 #include "filter/line_pattern.h"
 #include "tgfs/stacks/report.h"
 
@@ -13,26 +14,30 @@ void prune_function_ids(std::vector<StackClass>& classes);
 
 class SampleMerger {
  public:
-  // `cut` is empty, or a valid value of that filter option. With `has_threads`, contents have the format of
-  // `thread_stacks`.
-  SampleMerger(std::string_view cut, bool has_threads, RankNames rank_names);
+  // `cut` is empty, or the value of that filter option with which the samples are read.
+  SampleMerger(std::string_view cut, RankNames rank_names);
 
-  // Takes a result of the filter `classes`. With `counts_only`, the classes get disjoint placeholders as
-  // ranks.
+  // Takes a result of the filter `classes` or `threads`. With `counts_only`, the classes get disjoint
+  // placeholders as ranks.
   void add_sample(tools::GroupReport result);
   Report take_report();
 
-  using Frames = std::vector<std::string>;
-  // Returns the cut stack of each thread.
-  std::vector<Frames> parse_stacks(const std::string& content) const;
-
  private:
+  using Frames = std::vector<std::string>;
+  using RanksByStack = std::map<std::pair<ThreadRole, Frames>, RankSet>;
+
+  Frames format_frames(std::span<const std::string_view> lines) const;
+  RanksByStack collect_stacks(const tools::GroupReport& result);
+  // Returns the ranks whose own threads differ between `sample` and the earlier samples.
+  RangeSet find_changed_ranks(const RanksByStack& sample, const RangeSet& ok_ranks) const;
+  // Returns a class for each stack of a child below each stack of its rank's main thread.
+  std::map<Frames, std::vector<RankSet>> nest_child_stacks() const;
+
   bool is_communication_cut_;
   std::optional<LinePattern> cut_pattern_;
-  bool has_threads_;
   Report report_;
   uint64_t placeholder_count_ = 0;
-  std::map<std::vector<Frames>, RankSet> ranks_by_state_;  // A state is the stacks of all threads of a rank.
+  RanksByStack ranks_by_stack_;
 };
 
 }  // namespace tgfs::stacks

@@ -9,7 +9,6 @@
 #include "tgfs/file_tools/omitted_members.h"
 #include "tgfs/file_tools/selection.h"
 #include "tgfs/stacks/ambiguous_ranks.h"
-#include "tgfs/stacks/child_stacks.h"
 #include "tgfs/stacks/job_observer.h"
 #include "tgfs/stacks/sample_merger.h"
 
@@ -63,11 +62,14 @@ void find_representatives(client::Session& session, const Options& options, clie
 }  // namespace
 
 std::string make_stack_path(const Options& options, std::string selection) {
-  // A cut at the node would drop the later threads too.
-  if (!options.cut.empty() && !options.shows_threads) selection += tools::format_option("cut", options.cut);
+  const bool reads_threads = options.shows_threads || options.shows_children;
+  if (reads_threads) selection += ":filter=threads";
+  if (options.shows_children) selection += ":children=true";
+  if (!options.cut.empty()) selection += tools::format_option("cut", options.cut);
   // Each sample alone would keep other IDs, which would look like movement.
   selection += options.merges_by_name ? ":function_ids=none" : ":function_ids=all";
-  if (!options.needs_class_ranks()) selection += ":counts_only=true";
+  // The count of a stack that several threads have needs their ranks.
+  if (!options.needs_class_ranks() && !reads_threads) selection += ":counts_only=true";
   return fmt::format("{}:format=json/{}{}{}", selection, options.shows_native_frames ? "native_" : "",
                      options.shows_threads ? "thread_stacks" : "stack", options.shows_lines ? "_source" : "");
 }
@@ -91,7 +93,7 @@ Result<Report> sample_job(client::Session& session, const Options& options, clie
   std::optional<Result<JobObserver>> observer;
   if (options.needs_diagnosis()) observer = JobObserver::open(session, options);
 
-  SampleMerger merger(options.cut, options.shows_threads, options.make_rank_names());
+  SampleMerger merger(options.cut, options.make_rank_names());
   TimePoint next_sample_time;
   TimePoint end_time;
   for (uint32_t index = 0; index < options.sample_count; ++index) {
@@ -110,10 +112,6 @@ Result<Report> sample_job(client::Session& session, const Options& options, clie
   }
   Report report = merger.take_report();
   report.job = options.job;
-  if (options.shows_children) {
-    if (const Status status = add_child_stacks(session, options, merger, report); !status)
-      return forward_error(status);
-  }
   prune_function_ids(report.classes);
   if (!observer) return report;
   // The stacks are a result by themselves.

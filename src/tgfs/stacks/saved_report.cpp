@@ -5,7 +5,7 @@
 #include "base/common/file_descriptor.h"
 #include "base/common/text.h"
 #include "base/sets/name_set.h"
-#include "tgfs/stacks/range_union.h"
+#include "base/sets/range_union.h"
 
 namespace tgfs::stacks {
 namespace {

@@ -105,6 +105,116 @@ RC_GTEST_PROP(Tree, EqualsAReferenceOfTheKeptMembers, (uint32_t seed)) {
   check_tree(join_chunks(collector->render(Format::kJson).value()), expected);
 }
 
+std::string format_thread(size_t index, std::string_view stack) {
+  std::string text = fmt::format("thread {}\n", index);
+  while (!stack.empty()) text.append("  ").append(take_line(stack)).push_back('\n');
+  return text;
+}
+
+// The stacks that the result must have for one member, each below the frame of its role.
+using MemberStacks = std::vector<std::string>;
+
+// Returns the content of a process with up to `max_thread_count` threads.
+std::string generate_process(std::mt19937& generator, uint32_t stack_count, uint32_t max_thread_count,
+                             bool has_cut, MemberStacks& stacks) {
+  std::string content;
+  for (size_t index = 0, count = 1 + generator() % max_thread_count; index < count; ++index) {
+    std::string stack = generator() % 50 == 0 ? "" : generate_stack(generator, stack_count);
+    content += format_thread(index, stack);
+    if (const size_t cut = stack.find("g\n"); has_cut && cut != std::string::npos) stack.resize(cut + 2);
+    stacks.push_back((index == 0 ? "[main thread]\n" : "[other threads]\n") + stack);
+  }
+  return content;
+}
+
+RC_GTEST_PROP(Threads, EqualAReferenceOfTheKeptMembers, (uint32_t seed)) {
+  std::mt19937 generator(seed);
+  const uint32_t stack_count = std::array{1, 3, 40}[generator() % 3];
+  const uint32_t max_thread_count = std::array{1, 2, 9}[generator() % 3];
+  const uint32_t run_length = std::array{1, 6, 200}[generator() % 3];
+  const bool has_cut = generator() % 2 == 0;
+  Contents contents(1 + generator() % 16);
+  std::vector<MemberStacks> members;
+  std::string content;
+  MemberStacks stacks;
+  for (auto& node : contents) {
+    for (size_t count = std::array{0, 1, 4, 8, 64, 90}[generator() % 6]; count > 0; --count) {
+      if (content.empty() || generator() % run_length == 0) {
+        stacks.clear();
+        content = generator() % 30 == 0
+                      ? "exited"
+                      : generate_process(generator, stack_count, max_thread_count, has_cut, stacks);
+      }
+      node.push_back(content);
+      members.push_back(stacks);
+    }
+  }
+  const auto build_reference = [&members](const RangeSet& absent) {
+    ReferenceTree tree;
+    for (uint32_t member = 0; member < members.size(); ++member) {
+      if (absent.contains(member)) continue;
+      for (const std::string& stack : members[member]) add_stack(tree, stack, member);
+    }
+    return tree;
+  };
+  const uint64_t whole_bytes = count_frame_bytes(build_reference({}));
+  const uint64_t max_bytes = generator() % 2 == 0 ? whole_bytes : generator() % (whole_bytes + 1);
+  const auto filter = create_filter(has_cut ? "threads:cut=^g$" : "threads").value();
+  const LocalRead read = map_contents(*filter, contents).value();
+  const auto collector = collect_states(*filter, read, max_bytes, generator);
+  RC_ASSERT(collector->count_members().value() ==
+            members.size() - static_cast<size_t>(std::ranges::count(members, MemberStacks())));
+  const RangeSet omitted = collector->find_members(ContentState::kOmitted);
+  RC_ASSERT(omitted.empty() == (max_bytes == whole_bytes));
+  const ReferenceTree expected = build_reference(omitted);
+  RC_ASSERT(count_frame_bytes(expected) <= max_bytes);
+  check_tree(join_chunks(collector->render(Format::kJson).value()), expected);
+}
+
+TEST(Threads, StateGrowsWithTheStacksAndNotWithTheirCombinations) {
+  constexpr size_t kThreadCount = 12;
+  Contents contents(1024);
+  for (uint32_t rank = 0; rank < 1 << kThreadCount; ++rank) {
+    std::string& content = contents[rank / 4].emplace_back();
+    for (size_t thread = 0; thread < kThreadCount; ++thread)
+      content += format_thread(thread, fmt::format("{:600}\nstate_{}\n", thread, rank >> thread & 1));
+  }
+  const auto filter = create_filter("threads").value();
+  const std::vector<std::string> states = map_contents(*filter, contents)->get_node_states();
+  const std::string state =
+      filter->merge_states(std::vector<std::string_view>(states.begin(), states.end())).value();
+  EXPECT_LT(state.size(), 2 * kThreadCount * (4096 / 8 + 32));
+}
+
+TEST(Threads, MemberWithAMissingStackIsAbsentAndAnotherNodeCanHoldIt) {
+  const std::string common = format_thread(0, std::string(600, 'a'));
+  const std::string rare = common + format_thread(1, std::string(600, 'b'));
+  const auto filter = create_filter("threads").value();
+  const LocalRead read = map_contents(*filter, {{common, rare}, {common}, {rare}}).value();
+  const auto collector = filter->create_collector(read.get_members(), UINT64_MAX);
+  for (const std::string& state : read.get_node_states()) ASSERT_TRUE(collector->add_state(state));
+  EXPECT_FALSE(collector->add_state(read.get_node_states()[1]));
+  collector->reassign_holders(RangeSet::from_value(0));
+  const std::span<ContentSlot> slots = collector->get_contents();
+  ASSERT_EQ(slots.size(), 2);
+  EXPECT_EQ(slots[0].holder, 1);
+  EXPECT_EQ(slots[1].holder, 2);
+  slots[0].bytes = {"  a\n"};
+  slots[0].state = ContentState::kAvailable;
+  EXPECT_EQ(format_range_list(collector->find_members(ContentState::kMissing)), "1,3");
+  EXPECT_EQ(join_chunks(collector->render(Format::kText).value()),
+            "       2  [main thread]\n"
+            "       2  a\n"
+            "            2 threads of members: 0,2\n");
+}
+
+TEST(Threads, FoldedFormatCountsThreads) {
+  const std::string content =
+      format_thread(0, "main\n") + format_thread(1, "work\n") + format_thread(2, "work\n");
+  EXPECT_EQ(render_members("threads", {content, content, "main\n"}, Format::kFolded),
+            "[main thread];main 3\n[other threads];work 4\n");
+}
+
 TEST(Tree, KeepsOnlyTheIdsThatTellSiblingsApart) {
   const auto add_header = [](std::string_view stack) {
     return fmt::format("{}{}", kFunctionIdHeader, stack);

@@ -5,7 +5,7 @@
 
 #include "base/sets/range_set.h"
 
-namespace tgfs::stacks {
+namespace tgfs {
 
 class RangeUnion {
  public:
@@ -29,4 +29,4 @@ class RangeUnion {
   std::vector<RangeSet> parts_;
 };
 
-}  // namespace tgfs::stacks
+}  // namespace tgfs
