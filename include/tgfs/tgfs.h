@@ -3,16 +3,10 @@
  * Paths are relative to the namespace's root: "jobs/sim/@all:format=json/stack".
  *
  * A call that fails returns NULL or -1 and sets errno, and tgfs_get_error_message() names the cause. No call
- * returns EINTR. Every call returns within its path's `timeout`, given CPU time. If a signal or a
- * debugger has stopped the front end for a second, the call fails with ETIMEDOUT at that time, and the
- * session stays usable. If the front end is silent for another reason, or the request exceeds the socket's
- * buffer, the call fails two seconds later and the connection is closed. The outcome of such a write is
- * unknown, and its file then fails with ENOTCONN.
+ * returns EINTR. One deadline, its path's `timeout`, covers all of a call. If the front end has not responded
+ * 250 ms later, the call fails with ETIMEDOUT, and the session stays usable.
  *
- * Threads may share a session, whose calls then run one at a time, in order. A call that waits for the others
- * for its whole `timeout` fails with ETIMEDOUT, and has no effect; otherwise its `timeout` starts when its
- * turn comes. A read of a file that was written always waits, and so may tgfs_close, unless the file is
- * read-only. A file is used by one thread at a time. */
+ * Threads may share a session, whose calls then run concurrently. A file is used by one thread at a time. */
 #ifndef TGFS_TGFS_H
 #define TGFS_TGFS_H
 
@@ -71,7 +65,10 @@ TGFS_API const char* tgfs_read_all(tgfs_file* file, size_t* size);
 /* Applies one command or buffer to every member, at most once. Returns `size` if the report is complete.
  * Fails with EIO if a group's is partial; `file` then refuses writes until it has read the report. Control
  * files ignore `offset`. With O_TRUNC, the first write replaces each file atomically. It may have up to
- * 64 MiB for a single file, and TGFS_MAX_WRITE_BYTES for a group. */
+ * 64 MiB for a single file, and TGFS_MAX_WRITE_BYTES for a group.
+ *
+ * If the front end is lost (EIO) or does not respond (ETIMEDOUT), the report has `unknown` for every member.
+ * Later writes of exported files then fail with ENOTCONN, until the file is opened again. */
 TGFS_API ssize_t tgfs_write(tgfs_file* file, const void* data, size_t size, uint64_t offset);
 
 /* Returns false if the latest result or report of `file` is partial. */

@@ -5,7 +5,7 @@
 ...         print(stack.members, stack.text)
 """
 
-from tgfs._files import File, Group, WriteError
+from tgfs._files import File, Group, WriteError, WriteTimeoutError
 from tgfs._results import ContentClass, Entry, Event, Listing, MemberError, Outcomes, Result, Status, TreeNode
 from tgfs._session import Session
 from tgfs._sets import Name, NameSet
@@ -26,4 +26,5 @@ __all__ = [
     "Status",
     "TreeNode",
     "WriteError",
+    "WriteTimeoutError",
 ]

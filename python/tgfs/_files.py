@@ -10,12 +10,20 @@ from tgfs._results import Result, parse_result
 class WriteError(OSError):
     """The report of a write is partial: a member did not apply it, or a node or member is missing."""
 
+    _ERRNO = errno.EIO
+
     def __init__(self, report: Result) -> None:
-        super().__init__(errno.EIO, f"the write is not complete ({report})")
+        super().__init__(self._ERRNO, f"the write is not complete ({report})")
         self.report = report
 
     def __reduce__(self) -> tuple[type["WriteError"], tuple[Result]]:
-        return WriteError, (self.report,)
+        return type(self), (self.report,)
+
+
+class WriteTimeoutError(WriteError, TimeoutError):
+    """The front end did not respond before the deadline, so the outcome is unknown for every member."""
+
+    _ERRNO = errno.ETIMEDOUT
 
 
 class File(Handle):
@@ -75,7 +83,7 @@ class Group(File):
         try:
             super().write_bytes(data, offset)
         except OSError as error:
-            self._has_unread_report = error.errno == errno.EIO and not self.is_complete
+            self._has_unread_report = error.errno in (errno.EIO, errno.ETIMEDOUT) and not self.is_complete
             raise
 
     def read(self) -> Result:
@@ -89,9 +97,10 @@ class Group(File):
         self._is_write_interrupted = True
         try:
             self.write_bytes(data, offset)
-        except OSError:
+        except OSError as error:
             if self._has_unread_report:
-                raise WriteError(self._read_report()) from None
+                error_type = WriteError if error.errno == errno.EIO else WriteTimeoutError
+                raise error_type(self._read_report()) from None
             self._is_write_interrupted = False
             raise
         return self._read_report()

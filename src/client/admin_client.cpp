@@ -5,12 +5,10 @@
 namespace tgfs {
 
 Result<AdminClient> AdminClient::connect(const std::string& session_directory) {
-  const auto connection = Connection::open(session_directory);
+  const auto connection = Connection::open(session_directory, /*should_reconnect=*/true);
   if (!connection) return forward_error(connection);
-  return AdminClient(*connection);
+  return AdminClient(*connection, session_directory);
 }
-
-pid_t AdminClient::get_front_end_pid() const { return connection_->get_front_end_pid(); }
 
 Result<std::vector<DaemonStatus>> AdminClient::get_topology(Duration timeout) {
   return connection_->send_request(client_protocol::TopologyRequest{}, timeout);
@@ -28,10 +26,12 @@ Status AdminClient::remove_daemons(const std::string& names, Duration timeout) {
 
 Result<ShutdownReport> AdminClient::shut_down(StopPolicy stop_policy, Duration timeout) {
   const TimePoint deadline = Clock::now() + timeout;
+  const auto connection = Connection::open(session_directory_, /*should_reconnect=*/false);
+  if (!connection) return forward_error(connection);
   Result<ShutdownReport> report =
-      connection_->send_request(client_protocol::ShutDownRequest{stop_policy}, timeout);
+      (*connection)->send_request(client_protocol::ShutDownRequest{stop_policy}, timeout);
   if (!report) return report;
-  const Status status = connection_->wait_until_closed(deadline - Clock::now());
+  const Status status = (*connection)->wait_until_closed(deadline - Clock::now());
   if (!status) return forward_error(status);
   return report;
 }

@@ -16,7 +16,8 @@ namespace tgfs {
 
 class Connection;
 
-// A call that exceeds its `timeout` returns ETIMEDOUT and closes the connection; later calls return ENOTCONN.
+// A call that exceeds its `timeout` returns ETIMEDOUT. Calls continue at a successor of the front end, except
+// for `shut_down`.
 class AdminClient {
  public:
   static constexpr Duration kDefaultTimeout = std::chrono::seconds(5);
@@ -24,7 +25,6 @@ class AdminClient {
   // Returns ECONNREFUSED if no front end runs in `session_directory`.
   static Result<AdminClient> connect(const std::string& session_directory);
 
-  pid_t get_front_end_pid() const;
   // Returns the front end, then every daemon of the roster.
   Result<std::vector<DaemonStatus>> get_topology(Duration timeout = kDefaultTimeout);
   Result<Counters> get_counters(Duration timeout = kDefaultTimeout);
@@ -34,9 +34,11 @@ class AdminClient {
   Result<ShutdownReport> shut_down(StopPolicy stop_policy, Duration timeout = std::chrono::seconds(30));
 
  private:
-  explicit AdminClient(std::shared_ptr<Connection> connection) : connection_(std::move(connection)) {}
+  AdminClient(std::shared_ptr<Connection> connection, std::string session_directory)
+      : connection_(std::move(connection)), session_directory_(std::move(session_directory)) {}
 
   std::shared_ptr<Connection> connection_;
+  std::string session_directory_;
 };
 
 }  // namespace tgfs

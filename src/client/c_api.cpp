@@ -1,7 +1,5 @@
 #include "client/c_api.h"
 
-#include "base/selectors/path.h"
-
 namespace tgfs {
 namespace {
 
@@ -20,22 +18,15 @@ char* duplicate_string(const std::string& text) {
   return copy;
 }
 
-Duration get_reply_timeout(std::string_view path) {
-  return parse_path(path.substr(0, path.find_last_not_of(" \r\n") + 1)).value_or(Path{}).options.timeout +
-         kReplyMargin;
-}
-
 }  // namespace tgfs
 
 const char* tgfs_get_error_message() { return tgfs::last_error_message.c_str(); }
 
 tgfs_session* tgfs_connect(const char* session_directory) {
   return tgfs::run_api_call<tgfs_session*>(nullptr, {}, [&] {
-    return tgfs::Connection::open(session_directory != nullptr ? session_directory : "")
-        .map([](auto connection) {
-          connection->enable_cancellation();
-          return new tgfs_session{std::move(connection)};
-        });
+    return tgfs::Connection::open(session_directory != nullptr ? session_directory : "",
+                                  /*should_reconnect=*/true)
+        .map([](auto connection) { return new tgfs_session{std::move(connection)}; });
   });
 }
 

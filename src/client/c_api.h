@@ -5,24 +5,21 @@
 
 #include "client/connection.h"
 #include "client/receive_buffer.h"
+#include "runtime/client_protocol/remote_file.h"
 
 struct tgfs_session {
   std::shared_ptr<tgfs::Connection> connection;
+  // The IDs of the channel's resources, by path. Only a task of the connection may use them.
+  std::map<std::string, uint64_t> temporary_groups;
 };
 
 struct tgfs_file {
+  ~tgfs_file();
+
   std::shared_ptr<tgfs::Connection> connection;
-  tgfs::client_protocol::FileId id = 0;
-  tgfs::Duration timeout{};
-  bool is_select_file = false;  // Its timeout is that of the selection written to it.
-  bool is_read_only = false;
-  bool is_complete = true;
-  bool has_written = false;
-  bool has_unsent_write = false;
-  bool has_idempotent_writes = false;  // A canceled one leaves the file usable, with its pinned logs.
-  bool has_canceled_write = false;
-  bool has_deferred_work = false;  // The close applies O_TRUNC, O_CREAT or an unterminated `select` line.
-  tgfs::ReceiveBuffer content;     // Of tgfs_read_all.
+  // Only a task of the connection may call it, except for its state between calls.
+  tgfs::client_protocol::RemoteFile::Pointer remote;
+  tgfs::ReceiveBuffer content;  // Of tgfs_read_all.
 };
 
 namespace tgfs {
@@ -59,8 +56,5 @@ Result<int> make_return_code(const Result<Value>& result) {
 
 // Returns a copy that the caller frees with free().
 char* duplicate_string(const std::string& text);
-
-// Returns how long a client awaits the front end's reply for `path`.
-Duration get_reply_timeout(std::string_view path);
 
 }  // namespace tgfs

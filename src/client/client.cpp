@@ -19,6 +19,14 @@ Result<std::string> take_string(char* text) {
   return text;
 }
 
+template <typename Request>
+Result<typename Request::Reply> query_file(tgfs_file& file, const Request& request) {
+  return file.connection->run_call<typename Request::Reply>(
+      [&](client_protocol::Channel& /*channel*/, auto on_done) {
+        file.remote->start_query(request, on_done);
+      });
+}
+
 }  // namespace
 
 Result<size_t> File::read(std::span<char> buffer, uint64_t offset) {
@@ -38,13 +46,10 @@ Result<Bytes> File::read_shared() {
   return read_all().map([this](std::string_view /*text*/) { return file_->content.get_bytes(); });
 }
 
-Result<JobSurvey> File::get_survey() {
-  return file_->connection->send_request(client_protocol::SurveyRequest{file_->id}, file_->timeout);
-}
+Result<JobSurvey> File::get_survey() { return query_file(*file_, client_protocol::SurveyRequest{}); }
 
 Result<std::string> File::find_nodes(std::string_view members) {
-  return file_->connection->send_request(client_protocol::FormatNodesRequest{file_->id, members},
-                                         file_->timeout);
+  return query_file(*file_, client_protocol::FormatNodesRequest{.members = members});
 }
 
 Status File::write(std::string_view data, uint64_t offset) {
@@ -53,10 +58,15 @@ Status File::write(std::string_view data, uint64_t offset) {
 
 Result<Content> File::write_and_read_report(std::string_view data, uint64_t offset) {
   const Status status = write(data, offset);
-  if (!status && (status.error().code != EIO || is_complete())) return forward_error(status);
+  if (!status && !has_report(status.error())) return forward_error(status);
   return read_all().map([this](std::string_view report) {
     return Content{std::string(report), is_complete()};
   });
+}
+
+bool File::has_report(const Error& write_error) const {
+  return (write_error.code == EIO || write_error.code == ETIMEDOUT) && !is_complete() &&
+         file_->remote->has_pending_report();
 }
 
 Status File::close() { return check_return_code(tgfs_close(file_.release())); }
@@ -102,10 +112,10 @@ Result<DirectoryListing> Session::list_directory(const std::string& path) {
 
 std::vector<std::string> Session::guess_jobs() {
   std::vector<std::string> names;
-  const auto listing =
-      session_->connection->send_request(client_protocol::GuessJobsRequest{}, get_reply_timeout(""));
-  for (size_t index = 0; listing && index < listing->entries.size(); ++index)
-    names.push_back(listing->entries[index].name);
+  const auto reply = session_->connection->send_request(client_protocol::GuessJobsRequest{},
+                                                        client_protocol::get_path_timeout(""));
+  for (size_t index = 0; reply && index < reply->listing.size(); ++index)
+    names.push_back(reply->listing.get_entry(index).name);
   return names;
 }
 
@@ -121,9 +131,11 @@ Result<std::string> Session::create_group(const std::string& selection) {
   return take_string(tgfs_create_group(session_.get(), selection.c_str()));
 }
 
-Status Session::share_with_children() {
-  return session_->connection->send_request(client_protocol::ShareConnectionRequest{}, get_reply_timeout(""))
-      .map([](client_protocol::EmptyReply /*reply*/) {});
+void Session::share_with_children() {
+  session_->connection->run_task([](client_protocol::Channel& channel) {
+    channel.add_resource([] { return client_protocol::ShareConnectionRequest{}; });
+    channel.post_request(client_protocol::ShareConnectionRequest{});
+  });
 }
 
 Result<std::vector<std::string>> expand_set(const std::string& set) {

@@ -49,6 +49,8 @@ class File {
   Status close();
 
  private:
+  bool has_report(const Error& write_error) const;
+
   std::unique_ptr<tgfs_file, decltype(&tgfs_close)> file_;
 };
 
@@ -69,7 +71,7 @@ class Session {
   // Returns the path of a new named group, which is removed when this connection ends.
   Result<std::string> create_group(const std::string& selection);
   // Keeps the files and groups after the exit of this process, until its forked children have exited.
-  Status share_with_children();
+  void share_with_children();
 
  private:
   explicit Session(tgfs_session* session) : session_(session, tgfs_disconnect) {}

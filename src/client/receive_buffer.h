@@ -14,6 +14,7 @@ class ReceiveBuffer {
   void clear();
   // Appends `size` uninitialized bytes, and returns them. A NUL follows them.
   std::span<char> extend(size_t size);
+  void shrink(size_t size) { size_ = size; }
   Bytes get_bytes() const { return {{data_.get(), size_}, data_}; }
 
  private:

@@ -4,10 +4,9 @@
 
 #include "base/common/thread_pool.h"
 #include "provider/process/capture/user_mode_timer.h"
-#include "runtime/session/dead_mount.h"
+#include "tgfsd/mount_daemon.h"
 #include "tgfsd/runtime.h"
 #include "tgfsd/session_record.h"
-#include "vfs/fuse/fuse_mount.h"
 #include "vfs/socket/client_server.h"
 
 namespace tgfs {
@@ -78,23 +77,6 @@ Status check_advertised_address(const std::string& front_end_address, const Daem
                     identity.address, identity.name, front_end_address);
 }
 
-// Returns null if `mount_point` is empty. Also removes the mount of a crashed predecessor.
-Result<std::unique_ptr<FuseMount>> mount_namespace(EventLoop& loop, FileSystem& file_system,
-                                                   const SessionDirectory& session,
-                                                   const DaemonOptions& options) {
-  constexpr size_t kMaxSmallNodeCount = 64;
-  const std::string& mount_point = options.mount_point;
-  const std::string previous_path = session.load_state(SavedState::kMountPoint).value_or("");
-  Status status = previous_path.empty() ? Status() : remove_dead_mount(previous_path);
-  const std::string path = mount_point.empty() ? "" : std::filesystem::absolute(mount_point);
-  if (status) status = session.save_state(SavedState::kMountPoint, path);
-  if (!status) return forward_error(status);
-  if (path.empty()) return nullptr;
-  return create_fuse_mount(loop, file_system, path,
-                           options.is_local_session || (!options.expected_nodes.empty() &&
-                                                        options.expected_nodes.size() <= kMaxSmallNodeCount));
-}
-
 Status serve_clients(DaemonRuntime& runtime, FrontEnd& front_end, const SessionDirectory& session,
                      const std::shared_ptr<SessionRecord>& record, const DaemonOptions& options,
                      Startup& startup) {
@@ -111,11 +93,12 @@ Status serve_clients(DaemonRuntime& runtime, FrontEnd& front_end, const SessionD
     runtime.get_environment().request_exit({});
   };
   FileSystem file_system(front_end.get_group_service());
-  const auto server = create_client_server(runtime.get_loop(), file_system, front_end,
-                                           session.get_socket_path(), finish_shutdown);
-  if (!server) return forward_error(server);
-  const auto mount = mount_namespace(runtime.get_loop(), file_system, session, options);
-  if (!mount) return forward_error(mount);
+  const auto listener = ClientListener::create(session.get_socket_path());
+  if (!listener) return forward_error(listener);
+  const auto server =
+      create_client_server(runtime.get_loop(), file_system, front_end, **listener, finish_shutdown);
+  MountProcess mount;
+  if (Status status = mount.start(options, session); !status) return status;
   const DaemonIdentity& identity = runtime.get_config().identity;
   // The record describes the tree of an earlier front end, whose unconfirmed nodes are still on the roster.
   session.remove_state(SavedState::kShutdownRecord);

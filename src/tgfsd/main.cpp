@@ -1,4 +1,4 @@
-// tgfsd: the front end, a relay, a node server, or a simulated cluster's daemons.
+// tgfsd: the front end, a relay, a node server, a mount, or a simulated cluster's daemons.
 #include <sys/resource.h>
 
 #include <csignal>
@@ -11,6 +11,7 @@
 #include "tgfsd/anchored_start.h"
 #include "tgfsd/front_end_daemon.h"
 #include "tgfsd/joining_daemon.h"
+#include "tgfsd/mount_daemon.h"
 #include "tgfsd/node_name_lock.h"
 #include "tgfsd/simulation.h"
 #include "tgfsd/working_set.h"
@@ -83,6 +84,7 @@ Status run_daemon(const DaemonOptions& options) {
   raise_descriptor_limit();
   Startup startup;
   if (Status status = options.should_detach ? startup.detach() : Status(); !status) return status;
+  if (options.mode == DaemonMode::kMount) return run_mount(options, startup);
   // The launcher sends this when the front end is ready.
   if (options.is_local_session && options.mode == DaemonMode::kNode) std::getchar();
   auto settings = load_settings(options, startup);

@@ -11,7 +11,7 @@ namespace tgfs {
 namespace {
 
 constexpr int kUsageExitStatus = 2;
-constexpr std::array<std::string_view, 4> kModeNames = {"front_end", "relay", "node", "simulation"};
+constexpr std::array<std::string_view, 5> kModeNames = {"front_end", "relay", "node", "simulation", "mount"};
 // Keeps an argument below the kernel's limit of 128 KiB, even if the names do not fold.
 constexpr size_t kMaxNamesPerArgument = 256;
 
@@ -45,7 +45,7 @@ void visit_options(const Visitor& visit) {
   visit("--memory-budget", &Options::memory_budget_mib, "MIB",
         "The memory that the daemon holds for its clients.");
   visit("--fan-out", &Options::fan_out, "N", "Front end, simulation: the most children of one daemon.");
-  visit("--mount", &Options::mount_point, "DIR", "Front end: mounts the namespace here.");
+  visit("--mount", &Options::mount_point, "DIR", "Front end, mount: mounts the namespace here.");
   visit("--export", &Options::exports, "NAME=DIR[:rw]", "Node: presents DIR as files/NAME. Repeatable.");
   visit("--views", &Options::views_file, "FILE", "Node: the TOML file that defines views/.");
   visit("--views-text", &Options::views_text, "TOML", "Node: the content of such a file.");
@@ -126,12 +126,13 @@ void add_expected_nodes_option(CLI::App& parser, std::vector<std::string>& names
 Status validate_role_options(const DaemonOptions& options) {
   const bool is_front_end = options.mode == DaemonMode::kFrontEnd;
   const bool is_simulation = options.mode == DaemonMode::kSimulation;
+  const bool is_mount = options.mode == DaemonMode::kMount;
   const bool has_nodes = is_simulation || options.mode == DaemonMode::kNode;
   const std::initializer_list<std::pair<std::string_view, bool>> misuses = {
-      {"--join", is_front_end && !options.join_address.empty()},
+      {"--join", (is_front_end || is_mount) && !options.join_address.empty()},
       {"--join-relay", (is_front_end || is_simulation) && !options.join_relay.empty()},
       {"--parent", (is_front_end || is_simulation) && !options.preferred_parent.empty()},
-      {"--mount", !is_front_end && !options.mount_point.empty()},
+      {"--mount", !is_front_end && !is_mount && !options.mount_point.empty()},
       {"--expected-nodes", !is_front_end && !options.expected_nodes.empty()},
       {"--export", !has_nodes && !options.exports.empty()},
       {"--views", !has_nodes && !(options.views_file.empty() && options.views_text.empty())},
@@ -145,6 +146,7 @@ Status validate_role_options(const DaemonOptions& options) {
     return make_error(EINVAL, "{} does not apply to --role {}", flag,
                       kModeNames.at(static_cast<size_t>(options.mode)));
   }
+  if (is_mount && options.mount_point.empty()) return make_error(EINVAL, "--role mount needs --mount");
   if (is_simulation && options.workload_file.empty() == (options.simulated_node_count == 0)) {
     return make_error(EINVAL, "--role simulation needs either --workload or --simulate");
   }

@@ -5,6 +5,7 @@
 //   front_end    is ready when its port, client socket and mount serve; HOST:PORT is the address to join.
 //   relay, node  is ready when it has authenticated the front end; HOST:PORT is its own address.
 //   simulation   is ready when all its daemons are; HOST:PORT is the front end's. If one fails, all end.
+//   mount        is ready when its directory is mounted, and prints that instead of HOST:PORT.
 // A daemon is `up` in the topology shortly after it is ready.
 //
 // With `--detach` the started process exits at that point, with status 0 if the daemon is ready. The daemon
@@ -22,10 +23,10 @@
 namespace tgfs {
 
 // kSimulation forks the relays and node servers of a simulated cluster, and exits after the last of them.
-enum class DaemonMode : uint8_t { kFrontEnd, kRelay, kNode, kSimulation };
+enum class DaemonMode : uint8_t { kFrontEnd, kRelay, kNode, kSimulation, kMount };
 
 struct DaemonOptions {
-  DaemonMode mode = DaemonMode::kNode;  // --role front_end|relay|node|simulation
+  DaemonMode mode = DaemonMode::kNode;  // --role front_end|relay|node|simulation|mount
   std::string name;                     // --name. Default: `front_end`, `relay-HOST` or the host name.
   bool should_detach = false;           // --detach
   bool is_local_session = false;        // --local-session

@@ -129,10 +129,10 @@ def test_session_outlasts_timeouts_at_a_paused_front_end(cluster, client):
     stacks = client.open("jobs/sim/@all/stack", timeout="30s")
     cluster.pause_daemons(*cluster.get_daemons("front_end"))
     for control in controls:
-        with pytest.raises(TimeoutError, match=r"is stopped.*unknown"):
+        with pytest.raises(TimeoutError) as raised:
             control.write("step")
-        with pytest.raises(OSError, match="open the file again"):
-            control.write("step")
+        assert isinstance(raised.value, tgfs.WriteTimeoutError)
+        assert raised.value.report.members.unknown == set(range(512))
         control.close()
     cluster.resume_daemons()
     check_stacks(stacks.read(), cluster.model)

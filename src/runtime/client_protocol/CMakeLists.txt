@@ -1,1 +1,1 @@
-tgfs_add_module(client_protocol tgfs_common)
+tgfs_add_module(client_protocol tgfs_selectors)

@@ -1,38 +1,62 @@
-// A frame of the client socket: a header, an encoded message, then a raw payload.
+// The frames of the client protocol, which needs only a byte stream. A request is a header and an encoded
+// message. A response also has a raw payload. Calls are concurrent, and start in the order of their requests.
 #pragma once
 
 #include <cstring>
 
 #include "base/common/codec.h"
+#include "base/common/time.h"
 
 namespace tgfs::client_protocol {
 
-// Changes whenever a message does.
-inline constexpr uint64_t kVersion = 1;
+// Changes whenever a message does. In every version, it is the first 8 bytes of each frame.
+inline constexpr uint64_t kVersion = 2;
 inline constexpr uint64_t kMaxRequestBytes = uint64_t{64} << 20;
 
-// In the machine's byte order.
-struct FrameHeader {
+// The front end ends each call before its deadline. A client waits this much longer, so that a scheduling
+// delay does not turn a partial result into an error. From then on, the front end does not start the call.
+inline constexpr Duration kDeadlineTolerance = std::chrono::milliseconds(250);
+
+using CallId = uint64_t;
+// A request with this ID has no response and no deadline. A response with it is an error that ends the
+// connection.
+inline constexpr CallId kNoCall = 0;
+// A response with this ID is the front end's request to a mount. Its body is a BarrierRequest, which the
+// mount sends back after the calls that its kernel has already issued.
+inline constexpr CallId kBarrierCall = UINT64_MAX;
+
+// The headers are in the machine's byte order.
+struct RequestHeader {
+  uint64_t version = kVersion;
+  uint64_t body_size = 0;
+  CallId call = kNoCall;
+  TimePoint start_time;  // On the client's clock.
+  Duration timeout{};
+};
+
+// Without a body, it reports the progress of a call that takes several operations, and restarts its timeout.
+struct ResponseHeader {
   uint64_t version = kVersion;
   uint64_t body_size = 0;
   uint64_t payload_size = 0;
+  CallId call = kNoCall;
 };
 
-// A client may send a header without a body after a request for whose reply it no longer waits. If that
-// request has not started, its reply is ECANCELED.
-inline std::string_view get_cancellation_frame() {
-  static constexpr FrameHeader kHeader;
-  return {reinterpret_cast<const char*>(&kHeader), sizeof kHeader};
-}
-
-// Returns the header and the body. The sender appends `body_tail_size` more bytes of the body.
-template <typename Body>
-std::string encode_frame(const Body& body, uint64_t payload_size = 0, uint64_t body_tail_size = 0) {
-  std::string frame(sizeof(FrameHeader), '\0');
+// Returns `header`, with the size of `body`, and then `body`.
+template <typename Header, typename Body>
+std::string encode_frame(Header header, const Body& body) {
+  std::string frame(sizeof header, '\0');
   ByteWriter(frame).write(body);
-  const FrameHeader header{kVersion, frame.size() - sizeof(FrameHeader) + body_tail_size, payload_size};
+  header.body_size = frame.size() - sizeof header;
   std::memcpy(frame.data(), &header, sizeof header);
   return frame;
+}
+
+// Returns the version of the frame that `bytes` start, or kVersion if they are too few to tell.
+inline uint64_t read_version(std::string_view bytes) {
+  uint64_t version = kVersion;
+  if (bytes.size() >= sizeof version) std::memcpy(&version, bytes.data(), sizeof version);
+  return version;
 }
 
 }  // namespace tgfs::client_protocol

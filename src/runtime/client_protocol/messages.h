@@ -1,4 +1,4 @@
-// The messages of the client socket. A client sends one request at a time and awaits its reply.
+// The messages of the client protocol.
 #pragma once
 
 #include <optional>
@@ -11,22 +11,38 @@
 #include "base/common/file_types.h"
 #include "base/common/job_survey.h"
 #include "base/common/stop_policy.h"
+#include "base/sets/listing.h"
 
 namespace tgfs::client_protocol {
 
-// Identifies an open file within its connection.
+// Identifies an open file of one client, which chooses it.
 using FileId = uint64_t;
 
 struct EmptyReply {};
 
+// The first request of each connection.
+struct HelloRequest {
+  std::string clock_id;  // Equal in processes that have the same monotonic clock.
+  // Of the client's previous connection. A front end of another lineage refuses it: see GroupService.
+  std::optional<uint32_t> lineage_id;
+  bool is_mount = false;
+  TGFS_FIELDS(clock_id, lineage_id, is_mount)
+
+  using Reply = uint32_t;  // The lineage's ID.
+};
+
 struct StatRequest {
   std::string_view path;
-  TGFS_FIELDS(path)
+  bool may_predict = false;  // Where the layout implies the attributes, no node is queried.
+  TGFS_FIELDS(path, may_predict)
 
   struct Reply {
     Attributes attributes;
     std::optional<uint64_t> size;
-    TGFS_FIELDS(attributes, size)
+    Undecided undecided;  // Empty except for a mount.
+    std::optional<FileVersion> version;
+    bool is_predicted = false;
+    TGFS_FIELDS(attributes, size, undecided, version, is_predicted)
   };
 };
 
@@ -35,21 +51,64 @@ struct ListRequest {
   TGFS_FIELDS(path)
 
   struct Reply {
-    std::vector<DirectoryEntry> entries;
-    std::string missing_nodes;
-    TGFS_FIELDS(entries, missing_nodes)
+    Listing listing;
+    bool has_predicted_directories = false;  // Only for a mount, below `groups/`.
+    TGFS_FIELDS(listing, has_predicted_directories)
   };
 };
 
-struct OpenRequest {
-  std::string_view path;
-  int flags = 0;
-  TGFS_FIELDS(path, flags)
-
-  using Reply = FileId;
+// The program for which a mount opens a file. See OpenCaller.
+struct MountCaller {
+  int32_t pid = 0;
+  Duration lookup_duration{};
+  uint64_t open_file_count = 0;
+  bool will_apply_open_flags = false;
+  TGFS_FIELDS(pid, lookup_duration, open_file_count, will_apply_open_flags)
 };
 
-// The bytes are the payload of the reply's frame.
+// What a client must know about an open file. Only a change can alter it.
+struct FileTraits {
+  bool is_single_real_file = false;
+  bool has_repeatable_writes = true;  // False if a write depends on the outcome of the previous one.
+  bool is_stream = false;
+  bool needs_flush = false;
+  bool has_mount_writer = false;
+  bool is_group_writer = false;
+  bool has_finished_appends = false;
+  std::string state;  // See OpenFile::save_state.
+  TGFS_FIELDS(is_single_real_file, has_repeatable_writes, is_stream, needs_flush, has_mount_writer,
+              is_group_writer, has_finished_appends, state)
+};
+
+struct OpenRequest {
+  FileId new_file = 0;
+  std::string_view path;
+  int flags = 0;
+  std::optional<MountCaller> caller;
+  TGFS_FIELDS(new_file, path, flags, caller)
+
+  struct Reply {
+    FileTraits traits;
+    uint64_t client_id = 0;      // See ClientId.
+    std::string checkpoint;      // See OpenFile::save_checkpoint.
+    std::string unknown_report;  // Of a write that gets no response. Empty if the file has no reports.
+    TGFS_FIELDS(traits, client_id, checkpoint, unknown_report)
+  };
+};
+
+// Continues a file of an earlier connection. After a failure, each call on the file has its error.
+struct RestoreRequest {
+  FileId new_file = 0;
+  std::string_view path;
+  int flags = 0;
+  uint64_t client_id = 0;
+  std::string_view checkpoint;
+  std::string_view state;
+  bool has_read = false;
+  TGFS_FIELDS(new_file, path, flags, client_id, checkpoint, state, has_read)
+};
+
+// The bytes are the payload of the response.
 struct ReadRequest {
   FileId file = 0;
   uint64_t offset = 0;
@@ -58,29 +117,91 @@ struct ReadRequest {
 
   struct Reply {
     bool is_complete = true;
-    TGFS_FIELDS(is_complete)
+    std::optional<Error> failure;  // See OpenFile::get_read_failure.
+    TGFS_FIELDS(is_complete, failure)
   };
 };
 
-struct WriteFileRequest {
+// Succeeds when a read of a stream would not block.
+struct WaitRequest {
   FileId file = 0;
-  uint64_t offset = 0;
-  std::string_view data;
-  TGFS_FIELDS(file, offset, data)
+  bool should_block = false;  // False fails with EAGAIN instead.
+  TGFS_FIELDS(file, should_block)
 
+  using Reply = EmptyReply;
+};
+
+// The calls of OpenFile and MountWriter with these names.
+enum class ChangeKind : uint8_t {
+  kWrite,
+  kFinish,
+  kApplyOpenFlags,
+  kFlush,
+  kCommitAppends,
+  kSync,
+  kTruncate,
+  kAllocate,
+  kSetTime,
+  kRefuseRead,
+  kRecordRefusedChmod,
+  kQuerySize,
+};
+
+// A call that can change a file or its members. Each kind uses some of the fields.
+struct ChangeRequest {
+  FileId file = 0;
+  ChangeKind kind = ChangeKind::kWrite;
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  int flags = 0;  // Those of open(2).
+  uint32_t permissions = 0;
+  bool may_continue = false;
+  bool is_seek = false;
+  int64_t seconds = 0;
+  int64_t nanoseconds = 0;
+  std::string_view data;
+  TGFS_FIELDS(file, kind, offset, size, flags, permissions, may_continue, is_seek, seconds, nanoseconds, data)
+
+  // An error in place of this means that the call had no effect. The payload is the report, if there is one.
   struct Reply {
     std::optional<Error> error;
     bool is_complete = true;
-    TGFS_FIELDS(error, is_complete)
+    std::optional<uint64_t> report_number;
+    uint64_t size = 0;
+    FileTraits traits;
+    TGFS_FIELDS(error, is_complete, report_number, size, traits)
   };
 };
 
-struct CloseRequest {
-  FileId file = 0;
-  bool should_finish = true;  // False drops the work that awaits the close, such as O_TRUNC.
-  TGFS_FIELDS(file, should_finish)
+// Drops the work that awaits the close, such as O_TRUNC. The open may still be pending.
+struct DiscardRequest {
+  FileId discarded_file = 0;
+  TGFS_FIELDS(discarded_file)
+};
+
+// Follows a change for whose response the client no longer waits. The front end sends no further part of it,
+// and adds `report` to `results/`.
+struct AbandonChangeRequest {
+  FileId changed_file = 0;
+  uint64_t client_id = 0;
+  std::string_view report;
+  TGFS_FIELDS(changed_file, client_id, report)
 
   using Reply = EmptyReply;
+};
+
+struct VersionRequest {
+  FileId file = 0;
+  TGFS_FIELDS(file)
+
+  using Reply = FileVersion;
+};
+
+struct EarliestTimeRequest {
+  FileId file = 0;
+  TGFS_FIELDS(file)
+
+  using Reply = uint64_t;
 };
 
 struct MakeDirectoryRequest {
@@ -102,9 +223,19 @@ struct TemporaryGroupRequest {
   using Reply = std::string;
 };
 
+// Takes over a temporary group of an earlier connection.
+struct ClaimGroupRequest {
+  std::string_view path;
+  TGFS_FIELDS(path)
+};
+
 // The files and temporary groups then outlast the client while a child of it has the socket.
-struct ShareConnectionRequest {
-  using Reply = EmptyReply;
+struct ShareConnectionRequest {};
+
+// See kBarrierCall.
+struct BarrierRequest {
+  uint64_t id = 0;
+  TGFS_FIELDS(id)
 };
 
 struct TopologyRequest {
@@ -150,12 +281,13 @@ struct FormatNodesRequest {
 };
 
 using Request =
-    std::variant<StatRequest, ListRequest, OpenRequest, ReadRequest, WriteFileRequest, CloseRequest,
-                 MakeDirectoryRequest, RemoveDirectoryRequest, TemporaryGroupRequest, TopologyRequest,
-                 CountersRequest, RemoveDaemonsRequest, ShutDownRequest, GuessJobsRequest, SurveyRequest,
-                 FormatNodesRequest, ShareConnectionRequest>;
+    std::variant<HelloRequest, StatRequest, ListRequest, OpenRequest, RestoreRequest, ReadRequest,
+                 WaitRequest, ChangeRequest, DiscardRequest, AbandonChangeRequest, VersionRequest,
+                 EarliestTimeRequest, MakeDirectoryRequest, RemoveDirectoryRequest, TemporaryGroupRequest,
+                 ClaimGroupRequest, ShareConnectionRequest, BarrierRequest, TopologyRequest, CountersRequest,
+                 RemoveDaemonsRequest, ShutDownRequest, GuessJobsRequest, SurveyRequest, FormatNodesRequest>;
 
-// The body of a reply's frame.
+// The body of a response.
 template <typename Reply>
 using ReplyBody = std::variant<Error, Reply>;
 

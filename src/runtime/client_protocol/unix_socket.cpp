@@ -44,4 +44,11 @@ Result<ucred> get_peer_credentials(int descriptor) {
   return credentials;
 }
 
+const std::string& get_clock_id() {
+  std::error_code error;
+  static const std::string id = read_file("/proc/sys/kernel/random/boot_id").value_or("") +
+                                std::filesystem::read_symlink("/proc/self/ns/time", error).string();
+  return id;
+}
+
 }  // namespace tgfs::client_protocol

@@ -6,6 +6,7 @@
 namespace tgfs {
 
 void add_up_command(CommandLine& command_line);
+void add_mount_command(CommandLine& command_line);
 // Adds `down`, `remove`, and the hidden subcommands that `up` runs.
 void add_session_commands(CommandLine& command_line);
 // Adds `status` and `topology`.
@@ -17,6 +18,7 @@ void add_tracing_commands(CommandLine& command_line);
 
 inline void add_launch_commands(CommandLine& command_line) {
   add_up_command(command_line);
+  add_mount_command(command_line);
   add_session_commands(command_line);
   add_status_commands(command_line);
   add_simulation_commands(command_line);

@@ -68,6 +68,8 @@ class SessionShutdown {
     // Without the record, as on a full disk, a further call starts again from the roster.
     if (has_plan_ || has_saved_roster(session_)) save_record();
     kill_front_end(session_);
+    for (const std::string& mount_point : end_mount_processes(tag_))
+      std::ignore = remove_dead_mount(mount_point);
     std::ignore = remove_stale_mount(session_);
     // Each step runs even if an earlier one has failed. A front end that was starting may have mounted since.
     for (const Status& status : {end_unconfirmed_local_daemons(), log_in_to_hosts(), end_local_processes(),

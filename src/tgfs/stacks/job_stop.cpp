@@ -43,7 +43,7 @@ Result<bool> run_with_job_stopped(client::Session& session, const std::string& s
     take_snapshot();  // It names the cause.
     return true;
   }
-  std::ignore = session.share_with_children();
+  session.share_with_children();
   const auto get_control_path = [&](std::string_view timeout) {
     return fmt::format("{}/@all:format=json:timeout={}/ctl", *group, timeout);
   };

@@ -20,11 +20,10 @@ struct ListRequest {
 };
 
 // Appends the entry if it fits into `buffer`, and returns its size in either case.
-size_t append_entry(const ListRequest& list, const DirectoryEntry& entry, off_t next_offset,
-                    std::span<char> buffer) {
+size_t append_entry(const ListRequest& list, const DirectoryEntry& entry, bool is_predicted,
+                    off_t next_offset, std::span<char> buffer) {
   MountState& state = get_state(list.request);
   const char* name = entry.name.c_str();
-  const FileStatus status{entry.attributes};
   std::string path = list.directory->get_child_path(entry.name);
   fuse_entry_param parameters{};
   parameters.attr.st_ino = get_serial_number(path);
@@ -35,14 +34,18 @@ size_t append_entry(const ListRequest& list, const DirectoryEntry& entry, off_t 
   const size_t entry_size = fuse_add_direntry_plus(list.request, nullptr, 0, name, nullptr, 0);
   if (entry_size > buffer.size()) return entry_size;
   // A listing lacks the sizes and times of real files and directories, which are left to their own lookups.
-  if (is_directory(status) && entry.name != "." && entry.name != ".." && is_virtual_directory(state, path)) {
+  const PathStatus status{{entry.attributes},
+                          entry.attributes.type == FileType::kDirectory &&
+                              (is_predicted || RemoteNamespace::predict_attributes(path))};
+  if (entry.name != "." && entry.name != ".." && is_virtual_directory(path, status)) {
     parameters = add_entry(state, list.directory, std::move(path), status);
     parameters.attr_timeout = kListedAttributesTimeoutSeconds;
   }
   return fuse_add_direntry_plus(list.request, buffer.data(), buffer.size(), name, &parameters, next_offset);
 }
 
-void reply_entries(const ListRequest& list, const Listing& listing) {
+void reply_entries(const ListRequest& list, const RemoteListing& content) {
+  const Listing& listing = content.listing;
   constexpr size_t kDotEntryCount = 2;
   std::vector<char> buffer(list.size);
   size_t used_size = 0;
@@ -51,16 +54,18 @@ void reply_entries(const ListRequest& list, const Listing& listing) {
                                      ? DirectoryEntry{std::string(index + 1, '.'), kDirectoryAttributes}
                                      : listing.get_entry(index - kDotEntryCount);
     const size_t entry_size =
-        append_entry(list, entry, static_cast<off_t>(index + 1), std::span(buffer).subspan(used_size));
+        append_entry(list, entry, content.has_predicted_directories, static_cast<off_t>(index + 1),
+                     std::span(buffer).subspan(used_size));
     if (used_size + entry_size > buffer.size()) break;
     used_size += entry_size;
   }
   fuse_reply_buf(list.request, buffer.data(), used_size);
 }
 
-Listing add_partial_entry(Listing listing) {
+RemoteListing add_partial_entry(RemoteListing content) {
+  Listing& listing = content.listing;
   if (!listing.undecided.empty()) listing.add_entry(std::string(kPartialEntryName), kReadOnlyFileAttributes);
-  return listing;
+  return content;
 }
 
 // The listing is fetched here because the kernel blocks a directory's lookups during READDIR: libfuse 3.14
@@ -72,14 +77,14 @@ void open_directory(fuse_req_t request, const InodePointer& inode, fuse_file_inf
     fuse_reply_err(request, EHOSTUNREACH);
     return;
   }
-  const auto reply = [&state, request, inode](Listing listing) {
+  const auto reply = [&state, request, inode](RemoteListing listing) {
     const fuse_file_info opened{.fh = ++state.last_handle};
     if (fuse_reply_open(request, &opened) != 0) return;
     state.directories[opened.fh] = {add_partial_entry(std::move(listing)), inode};
     ++inode->open_count;
   };
-  const Callback<Listing> finish = make_callback<Listing>(request, OnInterrupt::kFail, reply);
-  state.file_system.list_directory(get_lookup_path(inode->path), [finish](Result<Listing> listing) {
+  const Callback<RemoteListing> finish = make_callback<RemoteListing>(request, OnInterrupt::kFail, reply);
+  state.file_system.list_directory(get_lookup_path(inode->path), [finish](Result<RemoteListing> listing) {
     // A file has replaced the directory. After ESTALE, the kernel looks the path up again.
     if (!listing && listing.error().code == ENOTDIR) listing.error().code = ESTALE;
     finish(std::move(listing));
@@ -92,12 +97,12 @@ void read_directory(fuse_req_t request, fuse_ino_t /*id*/, size_t size, off_t of
   DirectoryHandle& directory = state.directories.at(info->fh);
   const ListRequest list{request, directory.inode, size, static_cast<size_t>(offset), kHasAttributes};
   const bool is_rewound = std::exchange(directory.has_been_read, true) && offset == 0;
-  if (!is_rewound) return reply_entries(list, directory.listing);
-  const auto reply = [&state, list, handle = info->fh](Listing listing) {
-    reply_entries(list, state.directories.at(handle).listing = add_partial_entry(std::move(listing)));
+  if (!is_rewound) return reply_entries(list, directory.content);
+  const auto reply = [&state, list, handle = info->fh](RemoteListing listing) {
+    reply_entries(list, state.directories.at(handle).content = add_partial_entry(std::move(listing)));
   };
   state.file_system.list_directory(get_lookup_path(directory.inode->path),
-                                   make_callback<Listing>(request, OnInterrupt::kFail, reply));
+                                   make_callback<RemoteListing>(request, OnInterrupt::kFail, reply));
 }
 
 void release_directory(fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info) {

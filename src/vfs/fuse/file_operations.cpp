@@ -1,4 +1,4 @@
-// Opens, reads and releases of files. All I/O is direct: the page cache would repeat old results and merge
+// Opens and releases of files. All I/O is direct: the page cache would repeat old results and merge
 // writes.
 #include <climits>
 
@@ -6,14 +6,12 @@
 #include "vfs/fuse/reopen.h"
 #include "vfs/fuse/request.h"
 #include "vfs/fuse/write_operations.h"
-#include "vfs/namespace/generated_file.h"
-#include "vfs/namespace/scoped_group.h"
 #include "vfs/namespace/subtree.h"
 
 namespace tgfs::fuse {
 namespace {
 
-fuse_file_info add_file(fuse_req_t request, const InodePointer& inode, int flags, OpenFilePointer file) {
+fuse_file_info add_file(fuse_req_t request, const InodePointer& inode, int flags, FilePointer file) {
   MountState& state = get_state(request);
   const pid_t thread = fuse_req_ctx(request)->pid;
   ++state.file_counts[{thread, is_opened_for_writing(flags)}];
@@ -21,8 +19,9 @@ fuse_file_info add_file(fuse_req_t request, const InodePointer& inode, int flags
   fuse_file_info info{};
   info.fh = ++state.last_handle;
   info.direct_io = 1;
+  info.nonseekable = file->get_traits().is_stream ? 1 : 0;
   // In older kernels, a close that flushes waits for a pending write of another thread.
-  info.noflush = file->needs_flush(flags) ? 0 : 1;
+  info.noflush = file->get_traits().needs_flush ? 0 : 1;
   state.files[info.fh] = {.file = std::move(file), .inode = inode, .thread = thread, .flags = flags};
   return info;
 }
@@ -46,29 +45,31 @@ size_t count_open_files(const MountState& state, pid_t thread, int flags) {
 // `inode` is null for a file that the lookup did not find.
 void open_path(fuse_req_t request, const std::string& path, const InodePointer& inode,
                const OpenSettings& settings, Duration lookup_duration,
-               std::function<void(OpenFilePointer)> reply) {
+               std::function<void(FilePointer)> reply) {
   MountState& state = get_state(request);
   const int flags = settings.flags;
   const pid_t thread = fuse_req_ctx(request)->pid;
-  const OpenCaller caller{.lookup_duration = lookup_duration,
-                          .pid = thread,
-                          .open_file_count = count_open_files(state, thread, flags),
-                          .will_apply_open_flags = true};
-  const auto apply_flags = [request, settings, reply = std::move(reply)](const OpenFilePointer& file) {
-    file->apply_open_flags(
-        settings, make_callback<void>(request, OnInterrupt::kContinue, [reply, file] { reply(file); }));
+  const client_protocol::MountCaller caller{.pid = thread,
+                                            .lookup_duration = lookup_duration,
+                                            .open_file_count = count_open_files(state, thread, flags),
+                                            .will_apply_open_flags = true};
+  const auto apply_flags = [request, settings, reply = std::move(reply)](const FilePointer& file) {
+    if (!is_opened_for_writing(settings.flags) && (settings.flags & O_CREAT) == 0) return reply(file);
+    change_file(
+        *file,
+        {.kind = ChangeKind::kApplyOpenFlags, .flags = settings.flags, .permissions = settings.permissions},
+        make_callback<void>(request, OnInterrupt::kContinue, [reply, file] { reply(file); }));
   };
   // Only a descriptor for writing creates a file, as `flock` expects of O_RDONLY | O_CREAT. The kernel
   // enforces the caller's access mode.
   const int access_flag = (flags & O_CREAT) != 0 && !is_opened_for_writing(flags) ? O_RDWR : 0;
   state.file_system.open_file(
-      path, (flags & ~O_EXCL) | access_flag,
-      check_reopen(state, inode, make_callback<OpenFilePointer>(request, OnInterrupt::kFail, apply_flags)),
-      caller);
+      path, (flags & ~O_EXCL) | access_flag, caller,
+      check_reopen(state, inode, make_callback<FilePointer>(request, OnInterrupt::kFail, apply_flags)));
 }
 
 void start_open(fuse_req_t request, const std::string& path, const InodePointer& inode, int flags,
-                uint32_t permissions, std::function<void(OpenFilePointer)> reply) {
+                uint32_t permissions, std::function<void(FilePointer)> reply) {
   MountState& state = get_state(request);
   const Duration lookup_duration =
       state.walk_timer.take_duration(fuse_req_ctx(request)->pid, path, Clock::now());
@@ -81,7 +82,7 @@ void start_open(fuse_req_t request, const std::string& path, const InodePointer&
 void open_file(fuse_req_t request, const InodePointer& inode, fuse_file_info* info) {
   MountState& state = get_state(request);
   const int flags = info->flags;
-  const auto reply = [&state, request, inode, flags](OpenFilePointer file) {
+  const auto reply = [&state, request, inode, flags](FilePointer file) {
     fuse_file_info opened = add_file(request, inode, flags, std::move(file));
     guard_cache(state, *inode, flags);
     inode->has_end_marker = false;
@@ -98,8 +99,8 @@ void create_file(fuse_req_t request, const InodePointer& parent, const char* nam
   MountState& state = get_state(request);
   const std::string path = parent->get_child_path(name);
   const int flags = info->flags;
-  const auto reply = [&state, request, parent, path, flags](OpenFilePointer file) {
-    const fuse_entry_param entry = add_entry(state, parent, path, {{FileType::kFile, true}, 0});
+  const auto reply = [&state, request, parent, path, flags](FilePointer file) {
+    const fuse_entry_param entry = add_entry(state, parent, path, {{{FileType::kFile, true}, 0}});
     const fuse_file_info opened =
         add_file(request, state.inodes.get_inode(entry.ino), flags, std::move(file));
     if (fuse_reply_create(request, &entry, &opened) == 0) return;
@@ -110,40 +111,10 @@ void create_file(fuse_req_t request, const InodePointer& parent, const char* nam
   start_open(request, path, nullptr, flags, (mode & ACCESSPERMS) | S_IWUSR, reply);
 }
 
-void read_range(fuse_req_t request, uint64_t key, size_t size, off_t offset) {
-  MountState& state = get_state(request);
-  const OpenFilePointer file = state.files.at(key).file;
-  const bool is_report = file->has_pending_report();
-  if (FileHandle& handle = state.files.at(key); !is_report && is_generated_file(handle.inode->status)) {
-    // An interrupted read still replaces the content, whose start the caller has then never seen.
-    if (offset != 0 && handle.is_content_lost) return reply_status(request, make_lost_content_error(offset));
-    handle.is_content_lost = offset == 0;
-  }
-  const auto reply = [&state, request, key](const ChunkedContent& content) {
-    FileHandle& handle = state.files.at(key);
-    handle.is_content_lost = false;
-    // Partial content ends with its cause instead of an end of file.
-    const std::optional<Error> failure = handle.file->get_read_failure();
-    handle.has_reported_failure = failure && content.size() == 0;
-    if (failure && handle.has_reported_failure) return reply_status(request, tl::unexpected(*failure));
-    state.read_replies.send_reply(request, content);
-  };
-  file->read(offset, size, make_callback<ChunkedContent>(request, OnInterrupt::kFail, reply));
-}
-
-void read_file(fuse_req_t request, fuse_ino_t /*id*/, size_t size, off_t offset, fuse_file_info* info) {
-  // Only a read into the page cache has no lock owner.
-  if (info->lock_owner != 0) return read_range(request, info->fh, size, offset);
-  check_cache_read(request, get_state(request).files.at(info->fh).inode,
-                   std::bind_front(read_range, request, info->fh, size, offset));
-}
-
 // close has returned already, so only `results/` reports a failure here.
 void release_file(fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info) {
   MountState& state = get_state(request);
-  const FileHandle& handle = state.files.at(info->fh);
-  handle.file->abandon_reads();
-  state.file_system.finish_closed_file(handle.inode->path, handle.file);
+  state.files.at(info->fh).file->close([](const Status& /*status*/) {});
   remove_file(state, info->fh);
   fuse_reply_err(request, 0);
 }
@@ -153,7 +124,6 @@ void release_file(fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info) {
 void add_file_operations(fuse_lowlevel_ops& operations) {
   operations.open = pass_inode<open_file>;
   operations.create = pass_inode<create_file>;
-  operations.read = read_file;
   operations.release = release_file;
 }
 

@@ -18,6 +18,8 @@ constexpr unsigned kMaxTransferBytes = 1U << 20;
 static_assert(kMaxWriteBytes <= kMaxTransferBytes / 2);
 // The kernel faults in the client's buffer for a whole request, which takes 0.7 ms for a new buffer of 1 MiB.
 constexpr unsigned kSmallReadBytes = 128U << 10;
+constexpr int kMaxRequestsPerTurn = 64;
+constexpr int kMaxRequestsPerBarrier = 4096;
 
 void negotiate_features(void* state, fuse_conn_info* connection) {
   connection->max_read = static_cast<fuse::MountState*>(state)->max_read_bytes;
@@ -53,11 +55,22 @@ bool is_fuse_mount_point(const std::filesystem::path& directory) {
 
 class SessionMount final : public FuseMount {
  public:
-  SessionMount(EventLoop& loop, FileSystem& file_system)
-      : state_(std::make_shared<fuse::MountState>(loop, file_system)) {}
+  SessionMount(EventLoop& loop, FileDescriptor stream, client_protocol::Channel::Connector reconnect,
+               bool ends_with_session)
+      : loop_(loop),
+        ends_with_session_(ends_with_session),
+        channel_(std::move(stream), std::move(reconnect), /*is_mount=*/true),
+        channel_timer_(loop.create_timer([this] { advance_channel(); })),
+        state_(
+            std::make_shared<fuse::MountState>(loop, fuse::RemoteNamespace(channel_, get_process_budget()))) {
+    channel_.set_observers([this] { channel_watch_.reset(); }, [this] { watch_channel(); });
+    channel_.set_barrier_handler([this] { process_requests(kMaxRequestsPerBarrier); });
+    watch_channel();
+  }
 
   ~SessionMount() override {
     watch_.reset();
+    channel_.close({ENOTCONN, "the mount has ended"});
     if (state_->session != nullptr) {
       fuse_session_unmount(state_->session);
       fuse_session_destroy(state_->session);
@@ -65,12 +78,13 @@ class SessionMount final : public FuseMount {
     std::free(buffer_.mem);
   }
 
-  Status mount(EventLoop& loop, const std::string& mount_point, unsigned max_read_bytes) {
+  Status mount(const std::string& mount_point, unsigned max_read_bytes) {
     state_->max_read_bytes = max_read_bytes;
     fuse_lowlevel_ops operations{.init = negotiate_features};
     fuse::add_lookup_operations(operations);
     fuse::add_directory_operations(operations);
     fuse::add_file_operations(operations);
+    fuse::add_read_operations(operations);
     fuse::add_write_operations(operations);
     fuse::add_cache_guard_operations(operations);
     fuse::add_lock_operations(operations);
@@ -88,18 +102,32 @@ class SessionMount final : public FuseMount {
     const int descriptor = fuse_session_fd(state_->session);
     if (::fcntl(descriptor, F_SETFD, FD_CLOEXEC) != 0 || ::fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0)
       return make_system_error("/dev/fuse");
-    watch_ = loop.watch_descriptor(descriptor, [this](bool, bool) { process_requests(); });
+    watch_ =
+        loop_.watch_descriptor(descriptor, [this](bool, bool) { process_requests(kMaxRequestsPerTurn); });
     return {};
   }
 
  private:
-  void process_requests() {
-    constexpr int kMaxRequestsPerTurn = 64;
-    for (int count = 0; count < kMaxRequestsPerTurn; ++count) {
+  void watch_channel() {
+    if (channel_.is_closed()) return ends_with_session_ ? loop_.stop() : void();
+    if (!channel_watch_)
+      channel_watch_ =
+          loop_.watch_descriptor(channel_.get_descriptor(), [this](bool, bool) { advance_channel(); });
+    channel_watch_->set_interest(true, channel_.has_output());
+    channel_timer_->set_expiry(channel_.get_wakeup());
+  }
+
+  void advance_channel() {
+    channel_.advance();
+    watch_channel();
+  }
+
+  void process_requests(int max_count) {
+    for (int count = 0; count < max_count; ++count) {
       const int size = fuse_session_receive_buf(state_->session, &buffer_);
       if (size <= 0) {
         // Any other result means that a user has unmounted the directory. The session continues.
-        if (size != -EAGAIN && size != -EINTR) watch_.reset();
+        if (size != -EAGAIN && size != -EINTR) loop_.stop();
         break;
       }
       if (std::exchange(is_initialized_, true)) {
@@ -108,9 +136,13 @@ class SessionMount final : public FuseMount {
         fuse::process_init_request(state_->session, buffer_);
       }
     }
-    state_->read_replies.flush_replies();
   }
 
+  EventLoop& loop_;
+  bool ends_with_session_;
+  client_protocol::Channel channel_;
+  std::unique_ptr<DescriptorWatch> channel_watch_;
+  std::unique_ptr<Timer> channel_timer_;
   std::shared_ptr<fuse::MountState> state_;
   fuse_buf buffer_{};
   bool is_initialized_ = false;
@@ -119,8 +151,10 @@ class SessionMount final : public FuseMount {
 
 }  // namespace
 
-Result<std::unique_ptr<FuseMount>> create_fuse_mount(EventLoop& loop, FileSystem& file_system,
-                                                     const std::string& mount_point, bool has_small_results) {
+Result<std::unique_ptr<FuseMount>> create_fuse_mount(EventLoop& loop, FileDescriptor stream,
+                                                     client_protocol::Channel::Connector reconnect,
+                                                     const MountOptions& options) {
+  const std::string& mount_point = options.mount_point;
   if (const Status status = remove_dead_mount(mount_point); !status) return forward_error(status);
   std::error_code error;
   const std::filesystem::path directory = std::filesystem::canonical(mount_point + "/", error);
@@ -130,9 +164,10 @@ Result<std::unique_ptr<FuseMount>> create_fuse_mount(EventLoop& loop, FileSystem
     return make_error(EBUSY, "cannot mount on {}: another session or FUSE file system is mounted there",
                       mount_point);
   }
-  auto mount = std::make_unique<SessionMount>(loop, file_system);
+  auto mount = std::make_unique<SessionMount>(loop, std::move(stream), std::move(reconnect),
+                                              options.ends_with_session);
   if (const Status status =
-          mount->mount(loop, directory, has_small_results ? kSmallReadBytes : kMaxTransferBytes);
+          mount->mount(directory, options.has_small_results ? kSmallReadBytes : kMaxTransferBytes);
       !status)
     return forward_error(status);
   return mount;

@@ -1,11 +1,11 @@
-// The FUSE mount of the namespace, served on the front end's event loop.
+// The FUSE mount of the namespace, as a client of the front end.
 #pragma once
 
 #include <memory>
 #include <string>
 
+#include "runtime/client_protocol/channel.h"
 #include "runtime/transport/event_loop.h"
-#include "vfs/namespace/file_system.h"
 
 namespace tgfs {
 
@@ -15,10 +15,16 @@ class FuseMount {
   virtual ~FuseMount() = default;
 };
 
-// Mounts on the existing directory `mount_point`, replacing the dead mount of a crashed front end. An error
-// names the remedy if FUSE is unavailable. The references outlive the mount. The loop's thread must never
-// access a path under `mount_point`. `has_small_results` makes those faster, and large ones slower.
-Result<std::unique_ptr<FuseMount>> create_fuse_mount(EventLoop& loop, FileSystem& file_system,
-                                                     const std::string& mount_point, bool has_small_results);
+struct MountOptions {
+  std::string mount_point;         // An existing directory.
+  bool has_small_results = false;  // Makes those faster, and large ones slower.
+  bool ends_with_session = false;  // False makes calls fail with ENOTCONN from then on.
+};
+
+// Replaces a dead mount. An error names the remedy if FUSE is unavailable. `loop` outlives the mount, which
+// stops it after an unmount. Its thread must never access a path under the mount point.
+Result<std::unique_ptr<FuseMount>> create_fuse_mount(EventLoop& loop, FileDescriptor stream,
+                                                     client_protocol::Channel::Connector reconnect,
+                                                     const MountOptions& options);
 
 }  // namespace tgfs

@@ -32,6 +32,7 @@ struct Inode {
   uint64_t last_use = 0;
   uint32_t open_count = 0;
   CacheAccess cache_access = CacheAccess::kRefused;
+  bool is_predicted = false;    // Of the latest lookup. See PathStatus.
   bool has_end_marker = false;  // See mark_end_of_file.
   Retention retention = Retention::kTransient;
 

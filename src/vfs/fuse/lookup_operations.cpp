@@ -26,7 +26,7 @@ std::string escape_link_target(const std::string& target) {
 }
 
 void reply_entry(fuse_req_t request, const InodePointer& parent, const std::string& path,
-                 const FileStatus& status) {
+                 const PathStatus& status) {
   MountState& state = get_state(request);
   fuse_entry_param entry = add_entry(state, parent, path, status);
   if (status.size) entry.attr_timeout = kSizeTimeoutSeconds;
@@ -36,17 +36,17 @@ void reply_entry(fuse_req_t request, const InodePointer& parent, const std::stri
 void look_up_entry(fuse_req_t request, const InodePointer& parent, const char* name) {
   MountState& state = get_state(request);
   const std::string path = parent->get_child_path(name);
-  if (const auto attributes = state.file_system.predict_attributes(path))
-    return reply_entry(request, parent, path, {*attributes});
-  const auto reply = make_callback<FileStatus>(request, OnInterrupt::kFail,
+  if (const auto attributes = RemoteNamespace::predict_attributes(path))
+    return reply_entry(request, parent, path, {{*attributes}, /*is_predicted=*/true});
+  const auto reply = make_callback<PathStatus>(request, OnInterrupt::kFail,
                                                std::bind_front(reply_entry, request, parent, path));
   const auto record_and_reply = [reply, path, weak_state = state.weak_from_this(),
                                  thread = fuse_req_ctx(request)->pid,
-                                 start = Clock::now()](const Result<FileStatus>& status) {
+                                 start = Clock::now()](const Result<PathStatus>& status) {
     if (const auto live_state = weak_state.lock()) live_state->walk_timer.add_lookup(thread, path, start);
     reply(status);
   };
-  state.file_system.stat_path(get_lookup_path(path), record_and_reply);
+  state.file_system.look_up_path(get_lookup_path(path), record_and_reply);
 }
 
 void forget_inode(fuse_req_t request, fuse_ino_t id, uint64_t lookup_count) {
@@ -78,7 +78,7 @@ void stat_open_file(fuse_req_t request, const InodePointer& inode, bool is_seek)
     reply_attributes(request, *inode);
   });
   const bool may_be_upload = !inode->status.version && inode->path.find("/upload/") != std::string::npos;
-  handle.file->read_version([=](const Result<FileVersion>& version) {
+  handle.file->start_query(client_protocol::VersionRequest{}, [=](const Result<FileVersion>& version) {
     // A file of `upload/` cannot be read, and has no version.
     if (!version && version.error().code != EINVAL && (version.error().code != EACCES || !may_be_upload))
       return reply(forward_error(version));
@@ -93,14 +93,14 @@ void get_attributes(fuse_req_t request, const InodePointer& inode, fuse_file_inf
   if (is_open && !is_directory(inode->status))
     return stat_open_file(request, inode, /*is_seek=*/info != nullptr);
   // An open directory outlasts its removal. If its lookup asks the nodes, a stat of its path fails there.
-  const bool outlasts_removal = is_open && !state.file_system.predict_attributes(inode->path);
+  const bool outlasts_removal = is_open && !RemoteNamespace::predict_attributes(inode->path);
   const Callback<void> reply =
       make_callback<void>(request, is_open ? OnInterrupt::kContinue : OnInterrupt::kFail,
                           [request, inode] { reply_path_attributes(request, inode); });
-  state.file_system.stat_path(get_lookup_path(inode->path), [=](Result<FileStatus> status) {
+  state.file_system.stat_path(get_lookup_path(inode->path), [=](Result<PathStatus> status) {
     // After ESTALE, the kernel looks the path up again.
     if (status && status->attributes.type != inode->status.attributes.type) status = make_error(ESTALE, "");
-    if (status) inode->status = *status;
+    if (status) inode->status = static_cast<const FileStatus&>(*status);
     const bool is_removed = !status && (status.error().code == ENOENT || status.error().code == ESTALE);
     reply(status || (is_removed && outlasts_removal) ? Status() : forward_error(status));
   });
@@ -113,22 +113,26 @@ void check_access(fuse_req_t request, const InodePointer& inode, int mask) {
     const int allowed = R_OK | (status.attributes.is_writable ? W_OK : 0) | (is_directory(status) ? X_OK : 0);
     fuse_reply_err(request, (mask & ~allowed) == 0 ? 0 : EACCES);
   };
-  state.file_system.stat_path(inode->path, make_callback<FileStatus>(request, OnInterrupt::kFail, reply));
+  state.file_system.stat_path(inode->path, make_callback<PathStatus>(request, OnInterrupt::kFail, reply));
 }
 
 void make_directory(fuse_req_t request, const InodePointer& parent, const char* name, mode_t /*mode*/) {
   MountState& state = get_state(request);
-  const Status status = state.file_system.make_directory(parent->get_child_path(name));
-  if (!status) return reply_status(request, status);
-  look_up_entry(request, parent, name);
+  const auto reply = [request, parent, text = std::string(name)] {
+    look_up_entry(request, parent, text.c_str());
+  };
+  state.file_system.make_directory(parent->get_child_path(name),
+                                   make_callback<void>(request, OnInterrupt::kContinue, reply));
 }
 
 void remove_directory(fuse_req_t request, const InodePointer& parent, const char* name) {
   MountState& state = get_state(request);
   const std::string path = parent->get_child_path(name);
-  const Status status = state.file_system.remove_directory(path);
-  if (status) state.inodes.unlink_directory(path);
-  reply_status(request, status);
+  state.file_system.remove_directory(
+      path, make_callback<void>(request, OnInterrupt::kContinue, [&state, request, path] {
+        state.inodes.unlink_directory(path);
+        fuse_reply_err(request, 0);
+      }));
 }
 
 }  // namespace
@@ -142,17 +146,13 @@ std::string get_lookup_path(std::string path) {
   return has_selector ? path : path.replace(index, kFiles.size(), "/links/");
 }
 
-bool is_virtual_directory(MountState& state, const std::string& path) {
-  return path.find("/files/") == std::string::npos && state.file_system.predict_attributes(path);
-}
-
 fuse_entry_param add_entry(MountState& state, const InodePointer& parent, std::string path,
-                           const FileStatus& status) {
+                           const PathStatus& status) {
   const InodePointer inode = state.inodes.add_lookup(parent, std::move(path), status);
   fuse_entry_param entry{.ino = inode->id, .attr = make_stat(*inode)};
   if (is_generated_file(status)) entry.attr.st_size = kGeneratedInodeSize;
-  if (is_directory(status) && is_virtual_directory(state, inode->path))
-    entry.entry_timeout = kDirectoryEntryTimeoutSeconds;
+  inode->is_predicted = status.is_predicted;
+  if (is_virtual_directory(inode->path, status)) entry.entry_timeout = kDirectoryEntryTimeoutSeconds;
   return entry;
 }
 

@@ -19,19 +19,19 @@ Status compare_files(const Inode& inode, const Result<FileVersion>& pinned,
 
 }  // namespace
 
-Callback<OpenFilePointer> check_reopen(MountState& state, const InodePointer& inode,
-                                       Callback<OpenFilePointer> on_done) {
+Callback<FilePointer> check_reopen(MountState& state, const InodePointer& inode,
+                                   Callback<FilePointer> on_done) {
   if (!inode || inode->open_count == 0 || is_directory(inode->status)) return on_done;
-  const OpenFilePointer pinned_file = state.files.at(find_latest_handle(state, inode)).file;
-  if (!pinned_file->is_single_real_file()) return on_done;
-  const Callback<OpenFilePointer> finish = [on_done](const Result<OpenFilePointer>& file) {
+  const FilePointer pinned_file = state.files.at(find_latest_handle(state, inode)).file;
+  if (!pinned_file->get_traits().is_single_real_file) return on_done;
+  const Callback<FilePointer> finish = [on_done](const Result<FilePointer>& file) {
     on_done(!file && file.error().code == ENOENT ? make_error(ESTALE, "the file has lost its path") : file);
   };
-  return [=](const Result<OpenFilePointer>& file) {
+  return [=](const Result<FilePointer>& file) {
     if (!file) return finish(file);
-    pinned_file->read_version([=](const Result<FileVersion>& pinned) {
+    pinned_file->start_query(client_protocol::VersionRequest{}, [=](const Result<FileVersion>& pinned) {
       if (!pinned && pinned.error().code == ETIMEDOUT) return finish(forward_error(pinned));
-      (*file)->read_version([=](const Result<FileVersion>& opened) {
+      (*file)->start_query(client_protocol::VersionRequest{}, [=](const Result<FileVersion>& opened) {
         finish(compare_files(*inode, pinned, opened).and_then([&] { return file; }));
       });
     });

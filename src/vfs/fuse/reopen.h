@@ -9,7 +9,7 @@ namespace tgfs::fuse {
 
 // Returns the callback for an open of `inode`'s path that changes no file. It passes ESTALE to `on_done` if
 // `inode` is open for another file.
-Callback<OpenFilePointer> check_reopen(MountState& state, const InodePointer& inode,
-                                       Callback<OpenFilePointer> on_done);
+Callback<FilePointer> check_reopen(MountState& state, const InodePointer& inode,
+                                   Callback<FilePointer> on_done);
 
 }  // namespace tgfs::fuse

@@ -3,41 +3,45 @@
 
 #include "vfs/fuse/inode_table.h"
 #include "vfs/fuse/interrupt_monitor.h"
-#include "vfs/fuse/read_replies.h"
+#include "vfs/fuse/remote_namespace.h"
 #include "vfs/fuse/walk_timer.h"
-#include "vfs/namespace/file_system.h"
 
 namespace tgfs::fuse {
 
+// A part of the latest generated content.
+struct ContentWindow {
+  Bytes bytes;
+  uint64_t offset = 0;
+  bool is_last = false;
+};
+
 struct FileHandle {
-  OpenFilePointer file;
+  FilePointer file;
   InodePointer inode;
   pid_t thread = 0;                   // That opened it.
   int flags = 0;                      // Those of the open.
   bool is_content_lost = false;       // The latest read at offset 0 has not been answered with its content.
   bool has_reported_failure = false;  // Of the latest content.
+  std::optional<ContentWindow> window;
+  std::shared_ptr<fuse_pollhandle> poll_notification;  // Set while a poll waits for a stream.
 };
 
 struct DirectoryHandle {
-  Listing listing;
+  RemoteListing content;
   InodePointer inode;
   bool has_been_read = false;
 };
 
 struct MountState : std::enable_shared_from_this<MountState> {
-  MountState(EventLoop& loop, FileSystem& served_file_system)
-      : file_system(served_file_system),
-        inodes(served_file_system.get_budget()),
-        interrupts(loop),
-        read_replies(loop) {}
+  MountState(EventLoop& loop, RemoteNamespace served_file_system)
+      : file_system(std::move(served_file_system)), inodes(file_system.get_budget()), interrupts(loop) {}
 
-  FileSystem& file_system;
+  RemoteNamespace file_system;
   fuse_session* session = nullptr;
   unsigned max_read_bytes = 0;
   unsigned max_write_bytes = 0;  // Of one request.
   InodeTable inodes;
   InterruptMonitor interrupts;
-  ReadReplies read_replies;
   // The reads that await the state of their guard page. See cache_guard.h.
   absl::flat_hash_map<fuse_req_t, std::function<void(bool)>> guard_checks;
   WalkTimer walk_timer;
@@ -109,11 +113,13 @@ inline uint64_t find_latest_handle(const MountState& state, const InodePointer& 
 std::string get_lookup_path(std::string path);
 
 // Whether the layout implies that `path` is a directory, and no real one is behind it.
-bool is_virtual_directory(MountState& state, const std::string& path);
+inline bool is_virtual_directory(std::string_view path, const PathStatus& status) {
+  return is_directory(status) && status.is_predicted && path.find("/files/") == std::string_view::npos;
+}
 
 // Counts a lookup of `path`, and returns its entry. The kernel does not cache the attributes.
 fuse_entry_param add_entry(MountState& state, const InodePointer& parent, std::string path,
-                           const FileStatus& status);
+                           const PathStatus& status);
 
 // Answers with the attributes that the inode has now, or with `size` instead of its own.
 void reply_attributes(fuse_req_t request, const Inode& inode, std::optional<uint64_t> size = std::nullopt);
@@ -124,6 +130,7 @@ void reply_seek_attributes(fuse_req_t request, const Inode& inode, uint64_t size
 void add_lookup_operations(fuse_lowlevel_ops& operations);
 void add_directory_operations(fuse_lowlevel_ops& operations);
 void add_file_operations(fuse_lowlevel_ops& operations);
+void add_read_operations(fuse_lowlevel_ops& operations);
 void add_write_operations(fuse_lowlevel_ops& operations);
 void add_cache_guard_operations(fuse_lowlevel_ops& operations);
 void add_lock_operations(fuse_lowlevel_ops& operations);

@@ -5,7 +5,7 @@
 
 #include "vfs/fuse/cache_guard.h"
 #include "vfs/fuse/reopen.h"
-#include "vfs/namespace/mount_writer.h"
+#include "vfs/namespace/subtree.h"
 
 namespace tgfs::fuse {
 namespace {
@@ -14,51 +14,68 @@ Callback<void> make_status_callback(fuse_req_t request) {
   return make_callback<void>(request, OnInterrupt::kContinue, [request] { fuse_reply_err(request, 0); });
 }
 
+// Keeps the order of `>> GROUP 2>> GROUP`: calls `on_done` after the commit of the appends that other
+// descriptors of the path have finished. A failure of that commit belongs to its own descriptor.
+void commit_other_appends(MountState& state, const FileHandle& handle, const std::function<void()>& on_done) {
+  std::vector<FilePointer> files;
+  for (const auto& [key, other] : state.files) {
+    if (other.file != handle.file && other.file->get_traits().has_finished_appends &&
+        !other.file->has_pending_change() && other.inode->path == handle.inode->path)
+      files.push_back(other.file);
+  }
+  const auto remaining_count = std::make_shared<size_t>(files.size() + 1);
+  const Callback<void> end_commit = [remaining_count, on_done](const Status& /*status*/) {
+    if (--*remaining_count == 0) on_done();
+  };
+  for (const FilePointer& file : files) change_file(*file, {.kind = ChangeKind::kCommitAppends}, end_commit);
+  end_commit({});
+}
+
 void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t size, off_t offset,
                 fuse_file_info* info) {
   MountState& state = get_state(request);
-  const FileHandle& handle = state.files.at(info->fh);
-  const OpenFilePointer file = handle.file;
+  FileHandle& handle = state.files.at(info->fh);
+  handle.window.reset();
   const auto reply = make_callback<void>(request, OnInterrupt::kContinue,
                                          [request, size] { fuse_reply_write(request, size); });
-  MountWriter* const writer = file->find_mount_writer();
-  if (writer == nullptr) return file->write(offset, {data, size}, reply);
-  // The limit counts the pages that the caller's buffer touches.
-  const bool may_continue = size + getpagesize() > state.max_write_bytes;
+  client_protocol::ChangeRequest change{.offset = static_cast<uint64_t>(offset),
+                                        .flags = info->flags | (offset > kEndMarkerOffset ? O_APPEND : 0),
+                                        // The limit counts the pages that the caller's buffer touches.
+                                        .may_continue = size + getpagesize() > state.max_write_bytes,
+                                        .data = {data, size}};
   mark_end_of_file(state, handle);
-  // Keeps the order of `>> GROUP 2>> GROUP`.
-  if (writer->is_group()) {
-    for (const auto& [key, other] : state.files) {
-      const MountWriter* const other_writer = other.file->find_mount_writer();
-      if (other.file != file && other_writer != nullptr && other_writer->has_finished_appends() &&
-          other.inode->path == handle.inode->path)
-        writer->follow_appends(other.file);
-    }
-  }
-  writer->write_data(offset, {data, size}, info->flags | (offset > kEndMarkerOffset ? O_APPEND : 0),
-                     may_continue, reply);
+  if (!handle.file->get_traits().is_group_writer) return change_file(*handle.file, change, reply);
+  const Bytes copy = make_bytes(std::string(change.data));
+  change.data = copy.view;
+  commit_other_appends(state, handle,
+                       [file = handle.file, change, copy, reply] { change_file(*file, change, reply); });
 }
 
 void flush_file(fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info) {
   const FileHandle& handle = get_state(request).files.at(info->fh);
   if (const auto failure = handle.file->get_read_failure(); failure && !handle.has_reported_failure)
     return reply_status(request, tl::unexpected(*failure));
-  MountWriter* const writer = handle.file->find_mount_writer();
-  writer != nullptr ? writer->flush_writes(make_status_callback(request)) : reply_status(request, {});
+  if (!handle.file->get_traits().has_mount_writer) return reply_status(request, {});
+  change_file(*handle.file, {.kind = ChangeKind::kFlush}, make_status_callback(request));
 }
 
 void sync_file(fuse_req_t request, fuse_ino_t /*id*/, int /*is_data_only*/, fuse_file_info* info) {
-  get_state(request).files.at(info->fh).file->sync(make_status_callback(request));
+  RemoteFile& file = *get_state(request).files.at(info->fh).file;
+  change_file(file, {.kind = ChangeKind::kSync}, make_status_callback(request));
 }
 
 // After EOPNOTSUPP, glibc's posix_fallocate would write a byte into each block that seems to be beyond the
 // end.
 void allocate_range(fuse_req_t request, fuse_ino_t /*id*/, int mode, off_t offset, off_t size,
                     fuse_file_info* info) {
-  MountWriter* const writer = get_state(request).files.at(info->fh).file->find_mount_writer();
-  if (mode != 0 || writer == nullptr)
+  RemoteFile& file = *get_state(request).files.at(info->fh).file;
+  if (mode != 0 || !file.get_traits().has_mount_writer)
     return reply_status(request, make_error(mode != 0 ? EOPNOTSUPP : ENODEV, ""));
-  writer->allocate_range(offset, size, make_status_callback(request));
+  change_file(file,
+              {.kind = ChangeKind::kAllocate,
+               .offset = static_cast<uint64_t>(offset),
+               .size = static_cast<uint64_t>(size)},
+              make_status_callback(request));
 }
 
 const FileHandle* find_writable_handle(const MountState& state, const InodePointer& inode) {
@@ -70,18 +87,17 @@ const FileHandle* find_writable_handle(const MountState& state, const InodePoint
 
 // Calls `on_file` with the open file of `inode`, or else opens it for writing, with `flags`.
 void use_writable_file(fuse_req_t request, const InodePointer& inode, int flags,
-                       const std::function<void(const OpenFilePointer&)>& on_file) {
+                       const std::function<void(const FilePointer&)>& on_file) {
   MountState& state = get_state(request);
   if (const FileHandle* handle = find_writable_handle(state, inode))
-    return on_file(OpenFilePointer(handle->file));
+    return on_file(FilePointer(handle->file));
   state.file_system.open_file(
-      inode->path, O_WRONLY | flags,
-      check_reopen(state, inode, make_callback<OpenFilePointer>(request, OnInterrupt::kContinue, on_file)),
-      {.pid = fuse_req_ctx(request)->pid});
+      inode->path, O_WRONLY | flags, {.pid = fuse_req_ctx(request)->pid},
+      check_reopen(state, inode, make_callback<FilePointer>(request, OnInterrupt::kContinue, on_file)));
 }
 
 bool needs_end_marker(const FileHandle& handle) {
-  return handle.file->find_mount_writer() != nullptr && (handle.flags & O_APPEND) == 0;
+  return handle.file->get_traits().has_mount_writer && (handle.flags & O_APPEND) == 0;
 }
 
 Callback<void> make_attributes_callback(fuse_req_t request, const InodePointer& inode,
@@ -104,27 +120,31 @@ void set_attributes(fuse_req_t request, const InodePointer& inode, struct stat* 
   MountState& state = get_state(request);
   if ((fields & (FUSE_SET_ATTR_MODE | FUSE_SET_ATTR_UID | FUSE_SET_ATTR_GID)) != 0) {
     const FileHandle* handle = find_writable_handle(state, inode);
-    if (MountWriter* const writer = handle != nullptr ? handle->file->find_mount_writer() : nullptr)
-      writer->record_refused_chmod();
-    fuse_reply_err(request, EOPNOTSUPP);
-    return;
+    const auto reply = make_callback<void>(request, OnInterrupt::kContinue,
+                                           [request] { fuse_reply_err(request, EOPNOTSUPP); });
+    if (handle == nullptr || !handle->file->get_traits().has_mount_writer) return reply({});
+    return change_file(*handle->file, {.kind = ChangeKind::kRecordRefusedChmod}, reply);
   }
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
-    const auto truncate = [request, inode, size = attributes->st_size](const OpenFilePointer& file) {
-      file->truncate(size, make_attributes_callback(request, inode, size));
+    const auto truncate = [request, inode,
+                           size = static_cast<uint64_t>(attributes->st_size)](const FilePointer& file) {
+      change_file(*file, {.kind = ChangeKind::kTruncate, .size = size},
+                  make_attributes_callback(request, inode, size));
     };
     return info != nullptr ? truncate(state.files.at(info->fh).file)
                            : use_writable_file(request, inode, 0, truncate);
   }
-  if ((fields & FUSE_SET_ATTR_MTIME) == 0 || is_directory(inode->status) ||
-      state.file_system.predict_attributes(inode->path))
+  if ((fields & FUSE_SET_ATTR_MTIME) == 0 || is_directory(inode->status) || inode->is_predicted)
     return reply_attributes(request, *inode);
   const timespec time =
       (fields & FUSE_SET_ATTR_MTIME_NOW) != 0 ? timespec{0, UTIME_NOW} : attributes->st_mtim;
   // `touch` succeeds if this does, although its open of a group has failed.
   use_writable_file(request, inode, is_generated_file(inode->status) ? O_CREAT : 0,
-                    [request, inode, time](const OpenFilePointer& file) {
-                      file->set_modification_time(time, make_attributes_callback(request, inode));
+                    [request, inode, time](const FilePointer& file) {
+                      change_file(
+                          *file,
+                          {.kind = ChangeKind::kSetTime, .seconds = time.tv_sec, .nanoseconds = time.tv_nsec},
+                          make_attributes_callback(request, inode));
                     });
 }
 
@@ -136,24 +156,22 @@ void mark_end_of_file(MountState& state, const FileHandle& handle) {
 }
 
 bool reply_writer_size(fuse_req_t request, const FileHandle& handle, bool is_seek) {
-  MountWriter* const writer = handle.file->find_mount_writer();
-  if (writer == nullptr) return false;
-  const Result<uint64_t> size = writer->query_size(is_seek);
-  if (!writer->is_group()) return false;
-  if (!size) {
-    reply_status(request, forward_error(size));
-    return true;
+  if (!handle.file->get_traits().has_mount_writer) return false;
+  const client_protocol::ChangeRequest query{.kind = ChangeKind::kQuerySize, .is_seek = is_seek};
+  if (!handle.file->get_traits().is_group_writer) {
+    change_file(*handle.file, query, [](const Status& /*status*/) {});
+    return false;
   }
-  if (is_seek) end_guard(*handle.inode);
-  is_seek ? reply_seek_attributes(request, *handle.inode, *size)
-          : reply_attributes(request, *handle.inode, *size);
+  const auto reply = [request, inode = handle.inode, is_seek](uint64_t size) {
+    if (is_seek) end_guard(*inode);
+    is_seek ? reply_seek_attributes(request, *inode, size) : reply_attributes(request, *inode, size);
+  };
+  handle.file->apply_change(query, make_callback<uint64_t>(request, OnInterrupt::kContinue, reply));
   return true;
 }
 
 void reply_path_attributes(fuse_req_t request, const InodePointer& inode) {
-  FileSystem& file_system = get_state(request).file_system;
-  if (!is_generated_file(inode->status) || !inode->status.attributes.is_writable ||
-      file_system.predict_attributes(inode->path))
+  if (!is_generated_file(inode->status) || !inode->status.attributes.is_writable || inode->is_predicted)
     return reply_attributes(request, *inode);
   const auto reply = make_callback<std::optional<uint64_t>>(
       request, OnInterrupt::kFail, [request, inode](std::optional<uint64_t> nanoseconds) {
@@ -166,15 +184,14 @@ void reply_path_attributes(fuse_req_t request, const InodePointer& inode) {
         fuse_reply_attr(request, &attributes, 0);
       });
   // This open creates nothing, and makes each missing file a member. It has the shortest timeout of an open.
-  file_system.open_file(
-      inode->path, O_WRONLY | O_CREAT,
-      [reply](const Result<OpenFilePointer>& file) {
+  get_state(request).file_system.open_file(
+      inode->path, O_WRONLY | O_CREAT, {.lookup_duration = kMaxTimeout},
+      [reply](const Result<FilePointer>& file) {
         if (!file) return reply(std::optional<uint64_t>(0));
-        (*file)->read_earliest_time([reply, file](const Result<uint64_t>& time) {
+        (*file)->start_query(client_protocol::EarliestTimeRequest{}, [reply](const Result<uint64_t>& time) {
           reply(time || time.error().code != ENODATA ? std::optional(time.value_or(0)) : std::nullopt);
         });
-      },
-      {.lookup_duration = kMaxTimeout});
+      });
 }
 
 void add_write_operations(fuse_lowlevel_ops& operations) {

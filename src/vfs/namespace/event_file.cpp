@@ -11,12 +11,9 @@ class EventFile final : public GeneratedFile {
 
   void read(uint64_t offset, uint64_t size, Callback<ChunkedContent> on_done) override {
     if (!is_stream_) return GeneratedFile::read(offset, size, std::move(on_done));
-    wait_until_readable(
-        [this, self = shared_from_this(), size, on_done = std::move(on_done)](const Status& status) {
-          if (!status) return on_done(forward_error(status));
-          // Another waiting read may have taken the result.
-          next_result_ ? on_done(take_bytes(size)) : read(0, size, on_done);
-        });
+    // A read that waited here would consume a result after its client's deadline.
+    if (!next_result_) return on_done(make_error(EAGAIN, "the stream has nothing to read"));
+    on_done(take_bytes(size));
   }
 
   void apply_open_flags(const OpenSettings& /*settings*/, Callback<void> on_done) override {

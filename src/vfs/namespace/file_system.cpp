@@ -7,6 +7,7 @@
 #include "vfs/namespace/distributed_subtree.h"
 #include "vfs/namespace/generated_file.h"
 #include "vfs/namespace/groups_subtree.h"
+#include "vfs/namespace/member_file.h"
 #include "vfs/namespace/partial_listing.h"
 
 namespace tgfs {
@@ -75,8 +76,8 @@ struct FileSystem::Route {
   SharedReservation memory;  // Counts `path`, and then the open file.
 };
 
-FileSystem::FileSystem(GroupService& service)
-    : context_(std::make_shared<FileContext>(service)),
+FileSystem::FileSystem(GroupService& service, const std::shared_ptr<StateJournal>& journal)
+    : context_(std::make_shared<FileContext>(service, journal)),
       root_(std::make_unique<RootDirectory>()),
       distributed_(create_distributed_subtree(context_)),
       groups_(std::make_unique<GroupsSubtree>(context_)) {}
@@ -115,7 +116,20 @@ std::optional<Attributes> FileSystem::predict_attributes(std::string_view path) 
   return route ? route->subtree->predict_attributes(route->path) : std::nullopt;
 }
 
-void FileSystem::stat_path(std::string_view path, Callback<FileStatus> on_done) {
+bool FileSystem::predicts_member_directories(std::string_view path, const Listing& listing) {
+  constexpr size_t kMaxCheckedRunCount = 64;  // Only the members are more, and they are alike.
+  if (!path.starts_with("/groups/")) return false;
+  for (size_t index = 0, count = 0; index < listing.size() && count < kMaxCheckedRunCount; ++count) {
+    const DirectoryEntry entry = listing.get_entry(index);
+    if (entry.attributes.type == FileType::kDirectory &&
+        !predict_attributes(fmt::format("{}/{}", path, entry.name)))
+      return false;
+    index = listing.get_run_end(index);
+  }
+  return true;
+}
+
+void FileSystem::stat_path(std::string_view path, Callback<FileStatus> on_done, Duration wait_duration) {
   if (auto* list = find_wait_list(path))
     return list->push_back([=, this, text = std::string(path)] { stat_path(text, on_done); });
   if (const auto directory = find_partial_entry_directory(path)) {
@@ -123,16 +137,18 @@ void FileSystem::stat_path(std::string_view path, Callback<FileStatus> on_done) 
       on_done(file.map([](const OpenFilePointer& /*file*/) { return FileStatus{kReadOnlyFileAttributes}; }));
     });
   }
-  const Result<Route> route = route_path(path);
+  Result<Route> route = route_path(path);
   if (!route) return on_done(forward_error(route));
+  route->path.options.add_lookup_duration(wait_duration);
   route->subtree->stat_path(route->path, hold_reservation(route->memory, std::move(on_done)));
 }
 
-void FileSystem::list_directory(std::string_view path, Callback<Listing> on_done) {
+void FileSystem::list_directory(std::string_view path, Callback<Listing> on_done, Duration wait_duration) {
   if (auto* list = find_wait_list(path))
     return list->push_back([=, this, text = std::string(path)] { list_directory(text, on_done); });
-  const Result<Route> route = route_path(path);
+  Result<Route> route = route_path(path);
   if (!route) return on_done(forward_error(route));
+  route->path.options.add_lookup_duration(wait_duration);
   route->subtree->list_directory(
       route->path, [path_memory = route->memory, on_done = std::move(on_done)](Result<Listing> listing) {
         if (!listing) return on_done(std::move(listing));
@@ -190,6 +206,37 @@ void FileSystem::open_file(std::string_view path, int flags, Callback<OpenFilePo
   route->subtree->open_file(route->path, flags, pass_reservation(route->memory, std::move(on_done)));
 }
 
+Result<OpenFilePointer> FileSystem::restore_file(std::string_view path, int flags, const SavedFile& saved) {
+  Result<Route> route = route_path(path);
+  Result<OpenFilePointer> file = make_error(ESTALE, "the file was lost with its front end; open it again");
+  if (!route) return file;
+  const bool has_members = route->subtree == distributed_.get() ||
+                           (route->subtree == groups_.get() && route->path.components.size() > 3);
+  if (!saved.checkpoint.empty()) {
+    file = restore_member_file(context_, route->path.options, saved.checkpoint);
+  } else if (!has_members && !has_literal_component(route->path, 1, "last")) {
+    route->subtree->open_file(route->path, flags, [&file](Result<OpenFilePointer> opened) {  // Ends at once.
+      if (opened) file = std::move(opened);
+    });
+  }
+  if (!file) return file;
+  (*file)->set_reservation(route->memory);
+  (*file)->set_client_id(saved.client_id);
+  return (*file)->restore_state(saved.state, saved.has_read).and_then([&] { return file; });
+}
+
+// The operation numbers of a front end count up from its start time, more slowly than the clock.
+void FileSystem::add_unknown_report(std::string_view report, ClientId client_id) {
+  const uint64_t number = std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
+  context_->results.add_report(number, Chunks{make_bytes(std::string(report))}, client_id);
+}
+
+uint32_t FileSystem::get_lineage_id() const { return context_->lineage_id; }
+
+std::map<std::string, pid_t> FileSystem::list_temporary_groups() const {
+  return groups_->list_temporary_groups();
+}
+
 void FileSystem::finish_closed_file(std::string_view path, const OpenFilePointer& file) {
   if (!file->has_unfinished_input()) return file->finish([](const Status& /*status*/) {});
   const auto position = closed_files_.insert(closed_files_.end(), {std::string(path)});
@@ -206,27 +253,29 @@ void FileSystem::finish_closed_file(std::string_view path, const OpenFilePointer
 
 // A selection affects the paths in its group. A real file has many paths, which end with its name or a
 // selector.
-std::vector<std::function<void()>>* FileSystem::find_wait_list(std::string_view path) {
+bool FileSystem::may_affect(std::string_view closed_path, std::string_view path) {
   const auto get_name = [](std::string_view text) { return text.substr(text.rfind('/') + 1); };
+  const std::string_view name = get_name(closed_path);
+  const std::string_view directory = closed_path.substr(1, closed_path.size() - name.size() - 1);
+  if (directory.starts_with("groups/") && std::ranges::count(directory, '/') == 2)
+    return (std::string(path.substr(path.starts_with('/') ? 1 : 0)) + '/').starts_with(directory);
+  const bool may_be_alias =
+      name == get_name(path) || name.starts_with('@') || get_name(path).starts_with('@');
+  return may_be_alias && !predict_attributes(path);
+}
+
+std::vector<std::function<void()>>* FileSystem::find_wait_list(std::string_view path) {
   for (ClosedFile& closed : closed_files_) {
-    const std::string_view name = get_name(closed.path);
-    const std::string_view directory =
-        std::string_view(closed.path).substr(1, closed.path.size() - name.size() - 1);
-    const bool is_selection = directory.starts_with("groups/") && std::ranges::count(directory, '/') == 2;
-    const bool may_be_alias =
-        name == get_name(path) || name.starts_with('@') || get_name(path).starts_with('@');
-    if (is_selection ? (std::string(path.substr(path.starts_with('/') ? 1 : 0)) + '/').starts_with(directory)
-                     : may_be_alias && !predict_attributes(path))
-      return &closed.waiting_operations;
+    if (may_affect(closed.path, path)) return &closed.waiting_operations;
   }
   return nullptr;
 }
 
 void FileSystem::guess_jobs(Callback<Listing> on_done) { context_->service.guess_jobs(std::move(on_done)); }
 
-Status FileSystem::make_directory(std::string_view path) {
-  return parse_group_directory(path, get_budget()).and_then([this](const Path& group) {
-    return groups_->add_group(group);
+Status FileSystem::make_directory(std::string_view path, pid_t owner_pid) {
+  return parse_group_directory(path, get_budget()).and_then([this, owner_pid](const Path& group) {
+    return groups_->add_group(group, owner_pid);
   });
 }
 

@@ -1,8 +1,9 @@
-// The file operations of the whole namespace. The FUSE mount and the client socket are adapters of this
-// class.
+// The file operations of the whole namespace. The client socket serves them to the libraries and the
+// mount.
 #pragma once
 
 #include <list>
+#include <map>
 #include <memory>
 #include <string_view>
 
@@ -23,30 +24,53 @@ struct OpenCaller {
   bool will_apply_open_flags = false;  // It calls OpenFile::apply_open_flags within the open's timeout.
 };
 
+// What a client has kept of an open file. See OpenFile::save_checkpoint.
+struct SavedFile {
+  ClientId client_id = 0;
+  std::string_view checkpoint;
+  std::string_view state;
+  bool has_read = false;
+};
+
 // Single-threaded, with callbacks as in GroupService. Paths are relative to the root. The front end destroys
-// its parts in this order, after its event loop has stopped: FuseMount, ClientServer, FileSystem,
-// GroupService.
+// its parts in this order, after its event loop has stopped: ClientServer, FileSystem, GroupService.
 class FileSystem {
  public:
-  explicit FileSystem(GroupService& service);
+  // Continues the named groups and reports in `journal`. It precedes the first event of `service`.
+  explicit FileSystem(GroupService& service,
+                      const std::shared_ptr<StateJournal>& journal = std::make_shared<StateJournal>());
   ~FileSystem();
 
   // Returns the attributes that `path` has if it exists, where the layout of the namespace implies them. It
   // asks no node.
   std::optional<Attributes> predict_attributes(std::string_view path);
-  void stat_path(std::string_view path, Callback<FileStatus> on_done);
+  // Whether that holds for each directory of the `listing` of `path`, which is in a named group.
+  bool predicts_member_directories(std::string_view path, const Listing& listing);
+  // `wait_duration` is the part of the path's timeout that has passed.
+  void stat_path(std::string_view path, Callback<FileStatus> on_done, Duration wait_duration = {});
   // The names are path components: a leading `@` is doubled.
-  void list_directory(std::string_view path, Callback<Listing> on_done);
+  void list_directory(std::string_view path, Callback<Listing> on_done, Duration wait_duration = {});
   // `flags` are those of open(2).
   void open_file(std::string_view path, int flags, Callback<OpenFilePointer> on_done,
                  const OpenCaller& caller = {});
+  // Returns the file that an earlier front end of the lineage has opened.
+  Result<OpenFilePointer> restore_file(std::string_view path, int flags, const SavedFile& saved);
+  // Adds the report of a write whose client got no response to `results/`.
+  void add_unknown_report(std::string_view report, ClientId client_id);
   // Calls OpenFile::finish after the last close of `file` has returned. Until that has ended, the operations
   // on paths that it may affect wait.
   void finish_closed_file(std::string_view path, const OpenFilePointer& file);
+  // Whether the last close of `closed_path`, which starts with `/`, may affect `path`.
+  bool may_affect(std::string_view closed_path, std::string_view path);
+  bool must_wait(std::string_view path) { return find_wait_list(path) != nullptr; }
   // See GroupService.
+  uint32_t get_lineage_id() const;
   void guess_jobs(Callback<Listing> on_done);
   const std::shared_ptr<MemoryBudget>& get_budget() const;
-  Status make_directory(std::string_view path);
+  // `owner_pid` is the client of a temporary group.
+  Status make_directory(std::string_view path, pid_t owner_pid = 0);
+  // Returns the `owner_pid` of each temporary group, by its path.
+  std::map<std::string, pid_t> list_temporary_groups() const;
   Status remove_directory(std::string_view path);
 
  private:

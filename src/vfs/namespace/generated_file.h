@@ -12,6 +12,10 @@ namespace tgfs {
 class GeneratedFile : public OpenFile {
  public:
   void read(uint64_t offset, uint64_t size, Callback<ChunkedContent> on_done) override;
+  Status restore_state(std::string_view state, bool has_read) override {
+    has_generated_content_ = has_read;
+    return OpenFile::restore_state(state, has_read);
+  }
 
  protected:
   // Makes every read return the end of the file, until one at offset 0.
@@ -25,8 +29,10 @@ class GeneratedFile : public OpenFile {
 };
 
 inline tl::unexpected<Error> make_lost_content_error(uint64_t offset) {
-  return make_error(ESTALE, "cannot continue at offset {}: the latest read at offset 0 returned nothing",
-                    offset);
+  return make_error(
+      ESTALE,
+      "cannot continue at offset {}: the latest read at offset 0 has failed, or its front end is lost",
+      offset);
 }
 
 // Returns a read-only file whose content `generate` produces at once.

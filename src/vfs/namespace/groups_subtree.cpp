@@ -4,6 +4,7 @@
 
 #include <climits>
 
+#include "base/common/event_log.h"
 #include "vfs/namespace/generated_file.h"
 #include "vfs/namespace/member_file.h"
 #include "vfs/namespace/select_file.h"
@@ -100,18 +101,44 @@ Result<GroupsSubtree::Target> GroupsSubtree::resolve_path(const Path& path) cons
   return Target{TargetKind::kMemberPath, group, std::move(member_path)};
 }
 
-Status GroupsSubtree::add_group(const Path& path) {
+GroupsSubtree::GroupsSubtree(const std::shared_ptr<FileContext>& context)
+    : context_(context), service_(context->service) {
+  for (const auto& [name, record] : context->journal->load_records(JournalTable::kNamedGroups)) {
+    const auto memory = std::make_shared<MemoryReservation>(service_.get_budget());
+    memory->force_size(kNamedGroupBytes);
+    const auto group = std::make_shared<NamedGroup>(context_, memory, name);
+    if (const Status status = group->restore_record(record); !status) {
+      log_event("the group '{}' is lost: {}", name, status.error().message);
+      group->erase_record();
+      continue;
+    }
+    groups_.emplace(name, group);
+  }
+}
+
+std::map<std::string, pid_t> GroupsSubtree::list_temporary_groups() const {
+  std::map<std::string, pid_t> owners;
+  for (const auto& [name, group] : groups_) {
+    if (group->get_owner_pid() != 0) owners["groups/" + name] = group->get_owner_pid();
+  }
+  return owners;
+}
+
+Status GroupsSubtree::add_group(const Path& path, pid_t owner_pid) {
   const std::string& name = path.components[1].text;
   if (name.size() > NAME_MAX) return make_path_error(ENAMETOOLONG, path);
   if (groups_.contains(name)) return make_path_error(EEXIST, path);
   auto memory = reserve_memory(service_.get_budget(), kNamedGroupBytes, MemoryUse::kRead);
   if (!memory) return forward_error(memory);
-  groups_.emplace(name, std::make_shared<NamedGroup>(context_, std::move(*memory)));
+  (groups_[name] = std::make_shared<NamedGroup>(context_, std::move(*memory), name, owner_pid))
+      ->save_record();
   return {};
 }
 
 Status GroupsSubtree::remove_group(const Path& path) {
-  if (groups_.erase(path.components[1].text) == 0) return make_path_error(ENOENT, path);
+  const auto entry = groups_.extract(path.components[1].text);
+  if (entry.empty()) return make_path_error(ENOENT, path);
+  entry.mapped()->erase_record();
   return {};
 }
 

@@ -9,12 +9,14 @@ namespace tgfs {
 
 class GroupsSubtree final : public Subtree {
  public:
-  explicit GroupsSubtree(const std::shared_ptr<FileContext>& context)
-      : context_(context), service_(context->service) {}
+  // Starts with the groups in the journal.
+  explicit GroupsSubtree(const std::shared_ptr<FileContext>& context);
 
   // `path` is `groups/NAME`.
-  Status add_group(const Path& path);
+  Status add_group(const Path& path, pid_t owner_pid);
   Status remove_group(const Path& path);
+  // FileSystem documents it.
+  std::map<std::string, pid_t> list_temporary_groups() const;
 
   std::optional<Attributes> predict_attributes(const Path& path) override;
   void stat_path(const Path& path, Callback<FileStatus> on_done) override;

@@ -10,24 +10,32 @@
 namespace tgfs {
 namespace {
 
+struct WriteState {
+  bool is_truncation_pending = false;  // O_TRUNC outside the mount, until every member has confirmed it.
+  bool needs_write_at_close = false;   // O_TRUNC or O_CREAT, which nothing has applied yet.
+  bool has_written = false;
+  uint64_t last_sequence_number = 0;
+  uint64_t written_end = 0;  // The highest end offset of a write.
+  std::optional<Error> failure;
+
+  TGFS_FIELDS(is_truncation_pending, needs_write_at_close, has_written, last_sequence_number, written_end,
+              failure)
+};
+
+using MemberFileCheckpoint = std::pair<MemberFileTraits, std::string>;
+
 class MemberFile final : public GeneratedFile {
  public:
   MemberFile(ScopedGroup group, const MemberFileTraits& traits)
       : group_(std::move(group)),
         traits_(traits),
-        is_truncation_pending_(has_real_file_flag(O_TRUNC)),
-        needs_write_at_close_(has_real_file_flag(O_TRUNC | O_CREAT)) {}
+        state_{has_real_file_flag(O_TRUNC), has_real_file_flag(O_TRUNC | O_CREAT)} {}
 
   void read(uint64_t offset, uint64_t size, Callback<ChunkedContent> on_done) override {
     if (size == 0) return on_done(ChunkedContent());
     group_.get_read_aheads().release_expired_buffers();
-    if (mount_writer_ && traits_.is_group) {
-      return mount_writer_->refuse_call("a descriptor that writes to a group of exported files cannot read",
-                                        [on_done](const Status& status) { on_done(forward_error(status)); });
-    }
-    if (report_cursor_) return on_done(read_report(offset, size));
     if (!is_single_real_file()) return GeneratedFile::read(offset, size, std::move(on_done));
-    if (is_truncation_pending_) return on_done(ChunkedContent());
+    if (state_.is_truncation_pending) return on_done(ChunkedContent());
     const uint64_t write_count = group_.get_ended_write_count();
     if (std::exchange(read_ahead_write_count_, write_count) != write_count) read_ahead_ = {};
     if (auto bytes = read_ahead_.take_bytes(offset, size)) return on_done(Chunks{std::move(*bytes)});
@@ -52,14 +60,14 @@ class MemberFile final : public GeneratedFile {
     const WriteMode mode = choose_write_mode(offset, data.size());
     if (mode == WriteMode::kReplace && has_real_file_flag(O_APPEND)) offset = 0;
     // An append lands at an unknown offset, so no later write is known to cover it.
-    written_end_ = has_real_file_flag(O_APPEND) ? UINT64_MAX : std::max(written_end_, offset + data.size());
+    state_.written_end =
+        has_real_file_flag(O_APPEND) ? UINT64_MAX : std::max(state_.written_end, offset + data.size());
     write_parts(mode, offset, make_bytes(std::string(data)), /*start_time=*/std::nullopt,
                 hold_reservation(std::move(*memory), std::move(on_done)));
   }
 
   void apply_open_flags(const OpenSettings& settings, Callback<void> on_done) override {
-    is_on_mount_ = true;
-    is_truncation_pending_ = needs_write_at_close_ = false;
+    state_.is_truncation_pending = state_.needs_write_at_close = false;
     if (!may_be_real() || traits_.is_followed || !is_opened_for_writing(traits_.flags)) return on_done({});
     mount_writer_ = std::make_unique<MountWriter>(*this, group_, traits_);
     mount_writer_->open_files(settings, on_done);
@@ -113,7 +121,7 @@ class MemberFile final : public GeneratedFile {
 
   void finish(Callback<void> on_done) override {
     if (mount_writer_) return mount_writer_->finish_writes(std::move(on_done));
-    if (!needs_write_at_close_) return on_done({});
+    if (!state_.needs_write_at_close) return on_done({});
     write(0, {}, std::move(on_done));
   }
 
@@ -121,9 +129,30 @@ class MemberFile final : public GeneratedFile {
   const ScopedGroup* find_group() const override { return &group_; }
   bool is_complete() const override { return is_complete_; }
   std::optional<Error> get_read_failure() const override { return read_failure_; }
-  bool has_pending_report() const override { return report_cursor_.has_value(); }
+  std::shared_ptr<const StoredReport> take_report() override { return std::move(report_); }
+  bool has_repeatable_writes() const override { return !may_be_real() || traits_.is_followed; }
   bool is_single_real_file() const override {
     return !traits_.is_group && traits_.kind == PathKind::kExported;
+  }
+
+  std::string save_checkpoint() override {
+    return encode_value(MemberFileCheckpoint(traits_, group_.get_service().save_group(group_.get_handle())));
+  }
+
+  std::string save_state() const override {
+    std::string state = encode_value(state_);
+    if (mount_writer_) ByteWriter(state).write(*mount_writer_);
+    return state;
+  }
+
+  Status restore_state(std::string_view state, bool has_read) override {
+    return catch_decode_error([&] {
+      ByteReader reader(state);
+      reader.read(state_);
+      if (reader.get_remaining_size() > 0)
+        reader.read(*(mount_writer_ = std::make_unique<MountWriter>(*this, group_, traits_)));
+      return GeneratedFile::restore_state({}, has_read);
+    });
   }
 
  private:
@@ -168,31 +197,11 @@ class MemberFile final : public GeneratedFile {
         });
   }
 
-  ChunkedContent read_report(uint64_t offset, uint64_t size) {
-    failure_.reset();
-    if (offset == 0 && size == UINT64_MAX) report_cursor_ = 0;  // The start of tgfs_read_all.
-    // A shell's `read` takes a block from the mount, and seeks back to the end of its line.
-    const uint64_t last_end = last_report_range_.offset + last_report_range_.length;
-    if (is_on_mount_ && *report_cursor_ > 0 && offset > last_report_range_.offset && offset < last_end)
-      *report_cursor_ -= last_end - offset;
-    ChunkedContent slice = report_->content.get_range(*report_cursor_, size);
-    last_report_range_ = {offset, slice.size()};
-    *report_cursor_ += slice.size();
-    if (slice.size() == 0) report_cursor_.reset();
-    return slice;
-  }
-
   Status prepare_write(size_t size) {
     if (!is_opened_for_writing(traits_.flags)) return make_error(EBADF, "the file is not open for writing");
     // A refused write must not leave the files truncated.
-    needs_write_at_close_ = false;
-    // Invariant: only a read of this descriptor ends the refusal. Buffered I/O libraries resend a failed
-    // write, also at the close, and any client can read `results/` in between.
-    if (failure_) {
-      return make_error(
-          failure_->code, "write refused after a failed write (results/{}), until {}", report_->operation,
-          is_single_real_file() ? "the file is opened again" : "this descriptor reads the report");
-    }
+    state_.needs_write_at_close = false;
+    if (state_.failure) return tl::unexpected(*state_.failure);
     is_complete_ = true;
     if (size > kMaxWriteBytes && !is_single_real_file())
       return make_error(EFBIG, "a write takes at most {} bytes, got {}", kMaxWriteBytes, size);
@@ -203,17 +212,17 @@ class MemberFile final : public GeneratedFile {
     if (has_real_file_flag(kStagedWritesFlag)) return size == 0 ? WriteMode::kReplace : WriteMode::kStage;
     const bool is_append = has_real_file_flag(O_APPEND);
     // Members that missed the first write can catch up only with one that covers all writes so far.
-    const bool is_start = !report_ || (offset == 0 && size >= written_end_);
-    if (is_truncation_pending_ && is_start) return WriteMode::kReplace;
+    const bool is_start = !state_.has_written || (offset == 0 && size >= state_.written_end);
+    if (state_.is_truncation_pending && is_start) return WriteMode::kReplace;
     return is_append ? WriteMode::kAppend : WriteMode::kAtOffset;
   }
 
   WriteRequest make_request(WriteMode mode, uint64_t offset, std::string_view data = {}) const {
     WriteRequest request{std::string(data), mode, offset};
-    request.should_truncate = is_truncation_pending_;  // A node applies it once.
+    request.should_truncate = state_.is_truncation_pending;  // A node applies it once.
     request.should_sync = has_real_file_flag(O_DSYNC);
     request.needs_replacement =
-        is_truncation_pending_ && (mode == WriteMode::kAtOffset || mode == WriteMode::kAppend);
+        state_.is_truncation_pending && (mode == WriteMode::kAtOffset || mode == WriteMode::kAppend);
     return request;
   }
 
@@ -235,7 +244,7 @@ class MemberFile final : public GeneratedFile {
     const bool is_last = data.view.empty();
     WriteRequest request =
         make_request(mode == WriteMode::kReplace && !is_last ? WriteMode::kStage : mode, offset, part);
-    request.sequence_number = ++last_sequence_number_;
+    request.sequence_number = ++state_.last_sequence_number;
     request.is_continuation = start_time.has_value();
     request.may_stage = !is_last;
     // The last part of an append commits the others, which takes as long as they did.
@@ -249,7 +258,7 @@ class MemberFile final : public GeneratedFile {
         if (is_canceled_) return on_done(make_error(ECANCELED, "the client left before offset {}", end));
         return write_parts(mode, end, data, start_time, on_done);
       }
-      if (!report->member_error && mode != WriteMode::kStage) is_truncation_pending_ = false;
+      if (!report->member_error && mode != WriteMode::kStage) state_.is_truncation_pending = false;
       on_done(record_report(*report));
     });
   }
@@ -275,20 +284,28 @@ class MemberFile final : public GeneratedFile {
   }
 
   Status record_report(const Report& report) {
-    report_ = store_report(report);
+    const std::shared_ptr<StoredReport> stored = store_report(report);
+    state_.has_written = true;
     if (!is_single_real_file()) {
       is_complete_ = report.is_complete();
-      report_cursor_ = 0;
+      report_ = stored;
       clear_content();
     }
-    failure_ = report.member_error;
     if (report.is_complete()) return {};
-    if (!failure_ || traits_.is_group || failure_->code == EINTR) {
-      failure_ = Error{EIO, fmt::format("the write is partial ({}); see results/{}",
-                                        failure_ ? failure_->message : format_undecided(report.undecided),
-                                        report.operation)};
+    std::optional<Error> failure = report.member_error;
+    if (!failure || traits_.is_group || failure->code == EINTR) {
+      failure = Error{EIO, fmt::format("the write is partial ({}); see results/{}",
+                                       failure ? failure->message : format_undecided(report.undecided),
+                                       report.operation)};
     }
-    return tl::unexpected(*failure_);
+    // Buffered I/O libraries resend a failed write, also at the close. A client refuses that for other files.
+    if (is_single_real_file()) {
+      state_.failure = {
+          failure->code,
+          fmt::format("write refused after a failed write (results/{}), until the file is opened again",
+                      report.operation)};
+    }
+    return tl::unexpected(*failure);
   }
 
   ScopedGroup group_;
@@ -296,18 +313,11 @@ class MemberFile final : public GeneratedFile {
   std::unique_ptr<MountWriter> mount_writer_;
   ReadAhead read_ahead_;
   uint64_t read_ahead_write_count_ = 0;  // FileContext::ended_write_count before its fetch.
-  uint64_t last_sequence_number_ = 0;
-  uint64_t written_end_ = 0;  // The highest end offset of a write.
+  WriteState state_;
   bool is_canceled_ = false;
-  bool is_truncation_pending_;  // O_TRUNC outside the mount, until every member has confirmed it.
-  bool needs_write_at_close_;   // O_TRUNC or O_CREAT, which nothing has applied yet.
-  bool is_on_mount_ = false;
   bool is_complete_ = true;
   std::optional<Error> read_failure_;
-  std::shared_ptr<StoredReport> report_;   // Of the latest write that was sent.
-  std::optional<Error> failure_;           // Of that write, until a read returns its report.
-  std::optional<uint64_t> report_cursor_;  // Set until a read has returned the end of `report_`.
-  ByteRange last_report_range_;            // The offsets of the latest read of `report_`.
+  std::shared_ptr<const StoredReport> report_;  // Until `take_report`.
 };
 
 // A caller that gives a range for a write does not expect the loss of the other bytes. On the mount, `tail`
@@ -378,6 +388,15 @@ OpenFilePointer create_member_file(ScopedGroup group, MemberFileTraits traits) {
   if (traits.has_events) return create_event_file(std::move(group));
   if (group.get_service().is_control_group(group.get_handle())) traits.kind = PathKind::kControlFile;
   return std::make_shared<MemberFile>(std::move(group), traits);
+}
+
+Result<OpenFilePointer> restore_member_file(const std::shared_ptr<FileContext>& context,
+                                            const GroupOptions& options, std::string_view checkpoint) {
+  const auto decoded = decode_value<MemberFileCheckpoint>(checkpoint);
+  if (!decoded) return forward_error(decoded);
+  return context->service.restore_group(decoded->second, options).map([&](GroupHandle handle) {
+    return create_member_file({context, handle}, decoded->first);
+  });
 }
 
 }  // namespace tgfs

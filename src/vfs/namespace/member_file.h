@@ -17,6 +17,9 @@ struct MemberFileTraits {
   bool has_events = false;               // They are the `events` of processes.
   std::optional<uint64_t> write_offset;  // The option `offset`.
   std::optional<Error> pin_error;        // In a named group, why a member's file was not opened.
+
+  TGFS_FIELDS(flags, is_group, kind, may_create, has_explicit_quorum, is_followed, is_uploaded, write_offset,
+              pin_error)
 };
 
 OpenMode get_open_mode(const MemberFileTraits& traits);
@@ -30,5 +33,8 @@ void resolve_file_traits(GroupService& service, const Path& path, int flags, boo
 Error get_member_error(const Report& report);
 
 OpenFilePointer create_member_file(ScopedGroup group, MemberFileTraits traits);
+// Takes the result of OpenFile::save_checkpoint, and the options of the file's path.
+Result<OpenFilePointer> restore_member_file(const std::shared_ptr<FileContext>& context,
+                                            const GroupOptions& options, std::string_view checkpoint);
 
 }  // namespace tgfs

@@ -186,15 +186,19 @@ void MountWriter::finish_writes(Callback<void> on_done) {
                std::move(on_done));
 }
 
-// Waits only for a writer without pending calls, so two writers never wait for each other. A failure of the
-// commit belongs to `other`.
-void MountWriter::follow_appends(const OpenFilePointer& other) {
-  const auto commit = [other](const Callback<void>& on_end) {
-    MountWriter& writer = *other->find_mount_writer();
-    if (!writer.has_finished_appends()) return on_end({});
-    writer.commit_writes([on_end](const Status& /*status*/) { on_end({}); });
-  };
-  enqueue_call(commit, [](const Status& /*status*/) {});
+void MountWriter::encode(ByteWriter& writer) const {
+  std::apply([&](const auto&... fields) { writer.write(fields...); }, tie_state(*this));
+  for (const Status* status : {&status_, &partial_status_})
+    writer.write(*status ? std::nullopt : std::optional(status->error()));
+}
+
+void MountWriter::decode(ByteReader& reader) {
+  std::apply([&](auto&... fields) { reader.read(fields...); }, tie_state(*this));
+  for (Status* status : {&status_, &partial_status_}) {
+    std::optional<Error> error;
+    reader.read(error);
+    if (error) *status = tl::unexpected(*error);
+  }
 }
 
 void MountWriter::refuse_call(std::string_view cause, Callback<void> on_done) {

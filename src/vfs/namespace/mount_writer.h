@@ -32,8 +32,6 @@ class MountWriter {
   void flush_writes(Callback<void> on_done);
   // Called after the last close.
   void finish_writes(Callback<void> on_done);
-  // The next call follows a commit of the appends that `other`, a descriptor of the same path, has finished.
-  void follow_appends(const OpenFilePointer& other);
   // Records a refused fchmod, after which a copy gives up. Its close must not commit an empty replacement.
   void record_refused_chmod() { is_abandoned_ = is_replacing_ && size_ == 0 && (open_flags_ & O_EXCL) == 0; }
   // Fails a call that has no right answer for a group. A caller that ignores the error commits nothing.
@@ -53,11 +51,22 @@ class MountWriter {
   // O_TRUNC.
   Result<uint64_t> query_size(bool is_seek);
 
+  // The state between calls.
+  void encode(ByteWriter& writer) const;
+  void decode(ByteReader& reader);
+
  private:
   // Whether the call of a request has further bytes.
   enum class Rest : uint8_t { kNone, kPossible, kCertain };
   using Call = std::function<void(const Callback<void>&)>;
 
+  // Returns references to the members of `self` that need no conversion for `encode`.
+  static auto tie_state(auto& self) {
+    return std::tie(self.open_flags_, self.sequence_number_, self.min_ok_count_, self.accepts_partial_open_,
+                    self.is_replacing_, self.has_staged_append_, self.is_used_, self.is_abandoned_,
+                    self.may_continue_, self.may_repeat_file_, self.size_, self.append_end_,
+                    self.staging_duration_);
+  }
   void enqueue_call(Call call, Callback<void> on_done);
   void run_next_call();
   void create_exclusively(const WriteRequest& open_request, const Callback<void>& on_done);

@@ -6,6 +6,40 @@
 #include "protocol/overlay/layout.h"
 
 namespace tgfs {
+namespace {
+
+struct GroupRecord {
+  pid_t owner_pid = 0;
+  std::string_view line;
+  std::string_view checkpoint;  // Empty until the membership is fixed.
+
+  TGFS_FIELDS(owner_pid, line, checkpoint)
+};
+
+}  // namespace
+
+void NamedGroup::save_record() {
+  if (is_removed_) return;
+  const std::string checkpoint = group_ ? group_->get_service().save_group(group_->get_handle()) : "";
+  context_.lock()->journal->put_record(JournalTable::kNamedGroups, name_,
+                                       encode_value(GroupRecord{owner_pid_, line_, checkpoint}));
+}
+
+Status NamedGroup::restore_record(std::string_view record) {
+  const auto [owner_pid, line, checkpoint] = decode_value<GroupRecord>(record).value();
+  owner_pid_ = owner_pid;
+  if (checkpoint.empty()) return {};
+  line_ = line;
+  selection_ = parse_path(line_).value();
+  return context_.lock()
+      ->service.restore_group(checkpoint, selection_.options)
+      .map([this](GroupHandle handle) { group_.emplace(context_, handle); });
+}
+
+void NamedGroup::erase_record() {
+  is_removed_ = true;
+  context_.lock()->journal->erase_record(JournalTable::kNamedGroups, name_);
+}
 
 void NamedGroup::select_members(std::string_view line, Callback<void> on_done) {
   if (is_selected() || is_selecting_) {
@@ -29,6 +63,7 @@ void NamedGroup::select_members(std::string_view line, Callback<void> on_done) {
         line_ = line;
         selection_ = *selection;
         selection_memory_ = *memory;
+        save_record();
         on_done({});
       });
 }

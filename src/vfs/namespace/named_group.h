@@ -7,8 +7,19 @@ namespace tgfs {
 
 class NamedGroup : public std::enable_shared_from_this<NamedGroup> {
  public:
-  NamedGroup(std::weak_ptr<FileContext> context, SharedReservation memory)
-      : context_(std::move(context)), memory_(std::move(memory)) {}
+  // `owner_pid` is the client of a temporary group, and otherwise 0.
+  NamedGroup(std::weak_ptr<FileContext> context, SharedReservation memory, std::string name,
+             pid_t owner_pid = 0)
+      : context_(std::move(context)),
+        memory_(std::move(memory)),
+        name_(std::move(name)),
+        owner_pid_(owner_pid) {}
+
+  // The journal has the group from `save_record` or `restore_record` until `erase_record`.
+  void save_record();
+  Status restore_record(std::string_view record);
+  void erase_record();
+  pid_t get_owner_pid() const { return owner_pid_; }
 
   // Fixes the membership, once.
   void select_members(std::string_view line, Callback<void> on_done);
@@ -29,6 +40,9 @@ class NamedGroup : public std::enable_shared_from_this<NamedGroup> {
  private:
   std::weak_ptr<FileContext> context_;
   SharedReservation memory_;
+  std::string name_;
+  pid_t owner_pid_;
+  bool is_removed_ = false;
   SharedReservation members_memory_;
   SharedReservation selection_memory_;
   bool is_selecting_ = false;

@@ -12,6 +12,7 @@ namespace tgfs {
 
 class MountWriter;
 class ScopedGroup;
+struct StoredReport;
 
 // The process session, as in getsid(2), of a client. 0 if unknown.
 using ClientId = uint64_t;
@@ -64,7 +65,8 @@ class OpenFile : public std::enable_shared_from_this<OpenFile> {
   // Called after the last close.
   virtual void finish(Callback<void> on_done) { on_done({}); }
 
-  // True if reads ignore their offset, and continue after the bytes that they have returned.
+  // True if reads ignore their offset, and continue after the bytes that they have returned. They fail
+  // with EAGAIN instead of waiting.
   virtual bool is_stream() const { return false; }
   // Calls `on_done` once a read of a stream would return at once, which may be never. Consumes nothing.
   virtual void wait_until_readable(Callback<void> on_done) { on_done({}); }
@@ -73,8 +75,20 @@ class OpenFile : public std::enable_shared_from_this<OpenFile> {
   virtual bool is_complete() const { return true; }
   // Why the latest content is partial, if it has no header that says so.
   virtual std::optional<Error> get_read_failure() const { return std::nullopt; }
-  // True if the next read continues the report of a write.
-  virtual bool has_pending_report() const { return false; }
+  // Returns the report of the write that has just ended, once, if the descriptor's next reads are to return
+  // it.
+  virtual std::shared_ptr<const StoredReport> take_report() { return nullptr; }
+  // False if a write depends on the outcome of the previous one, which must therefore be known.
+  virtual bool has_repeatable_writes() const { return true; }
+
+  // These two let a later front end restore the file. The checkpoint is fixed at the open, and is empty for a
+  // file without members. The state changes only with the calls that write.
+  virtual std::string save_checkpoint() { return {}; }
+  virtual std::string save_state() const { return {}; }
+  // With `has_read`, the client has some of a content that is now lost.
+  virtual Status restore_state(std::string_view state, bool /*has_read*/) {
+    return state.empty() ? Status() : make_error(ESTALE, "the file's input was lost with the front end");
+  }
 
   // Null unless the file has members on the nodes.
   virtual const ScopedGroup* find_group() const { return nullptr; }

@@ -1,10 +1,34 @@
 #include "vfs/namespace/result_store.h"
 
+#include "base/common/parsing.h"
 #include "vfs/namespace/generated_file.h"
 
 namespace tgfs {
 
+namespace {
+
 constexpr uint64_t kReportOverheadBytes = 1024;
+
+struct ReportRecord {
+  uint64_t operation = 0;
+  ClientId client_id = 0;
+  std::string content;
+
+  TGFS_FIELDS(operation, client_id, content)
+};
+
+std::string format_key(uint64_t index) { return fmt::format("{:020}", index); }
+
+}  // namespace
+
+ResultStore::ResultStore(std::shared_ptr<MemoryBudget> budget, std::shared_ptr<StateJournal> journal)
+    : budget_(std::move(budget)), journal_(std::move(journal)) {
+  for (const auto& [key, value] : journal_->load_records(JournalTable::kReports)) {
+    auto [operation, client_id, content] = decode_value<ReportRecord>(value).value();
+    added_count_ = parse_leading_number(key);
+    add_report(operation, Chunks{make_bytes(std::move(content))}, client_id);
+  }
+}
 
 std::shared_ptr<StoredReport> ResultStore::add_report(uint64_t operation, const ChunkedContent& content,
                                                       ClientId client_id) {
@@ -15,8 +39,12 @@ std::shared_ptr<StoredReport> ResultStore::add_report(uint64_t operation, const 
   total_bytes_ += memory->size();
   while (!reports_.empty() && total_bytes_ > budget_->get_limit_bytes() / 32) {
     total_bytes_ -= reports_.front()->content.size() + kReportOverheadBytes;
+    journal_->erase_record(JournalTable::kReports, format_key(added_count_ - reports_.size()));
     reports_.pop_front();
   }
+  journal_->put_record(
+      JournalTable::kReports, format_key(added_count_++),
+      encode_value(ReportRecord{operation, client_id, join_chunks(report->content.render_chunks())}));
   reports_.push_back(report);
   return report;
 }

@@ -16,7 +16,8 @@ struct StoredReport {
 
 class ResultStore final : public Subtree {
  public:
-  explicit ResultStore(std::shared_ptr<MemoryBudget> budget) : budget_(std::move(budget)) {}
+  // Starts with the reports in `journal`.
+  ResultStore(std::shared_ptr<MemoryBudget> budget, std::shared_ptr<StateJournal> journal);
 
   // The write has happened, so its report is never refused. The oldest reports are dropped beyond 1/32
   // of the budget.
@@ -34,7 +35,9 @@ class ResultStore final : public Subtree {
 
   std::deque<std::shared_ptr<StoredReport>> reports_;  // In order of completion.
   uint64_t total_bytes_ = 0;
+  uint64_t added_count_ = 0;  // Including those of earlier front ends. It is the key in the journal.
   std::shared_ptr<MemoryBudget> budget_;
+  std::shared_ptr<StateJournal> journal_;
 };
 
 }  // namespace tgfs

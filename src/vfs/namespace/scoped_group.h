@@ -10,10 +10,15 @@ namespace tgfs {
 
 // What open files share. FileSystem is its only owner.
 struct FileContext {
-  explicit FileContext(GroupService& group_service)
-      : service(group_service), results(group_service.get_budget()) {}
+  FileContext(GroupService& group_service, const std::shared_ptr<StateJournal>& state_journal)
+      : service(group_service),
+        journal(state_journal),
+        lineage_id(group_service.resume_lineage(state_journal)),
+        results(group_service.get_budget(), state_journal) {}
 
   GroupService& service;
+  std::shared_ptr<StateJournal> journal;
+  uint32_t lineage_id;
   ResultStore results;
   ReadAheadSet read_aheads;
   uint64_t ended_write_count = 0;  // Of the writes that may have changed a real file.

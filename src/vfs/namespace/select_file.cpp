@@ -41,6 +41,8 @@ class SelectFile final : public GeneratedFile {
   }
 
   bool has_unfinished_input() const override { return !input_.empty(); }
+  bool has_repeatable_writes() const override { return false; }
+  std::string save_state() const override { return input_.empty() && status_ ? "" : "input"; }
   bool is_complete() const override { return !group_->is_selected() || group_->get_undecided().empty(); }
 
  private:

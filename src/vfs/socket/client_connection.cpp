@@ -1,17 +1,39 @@
 #include "vfs/socket/client_connection.h"
 
-#include "base/common/chunked_content.h"
 #include "base/common/process_state.h"
-#include "runtime/client_protocol/frame.h"
 #include "runtime/client_protocol/unix_socket.h"
 #include "vfs/namespace/scoped_group.h"
-#include "vfs/socket/encoded_listing.h"
+#include "vfs/namespace/subtree.h"
+#include "vfs/socket/file_changes.h"
 
 namespace tgfs {
+namespace {
 
 namespace protocol = client_protocol;
 
 constexpr Duration kClientCheckInterval = std::chrono::seconds(1);
+// A mount that is stopped delays other clients at most this long.
+constexpr Duration kBarrierTimeout = std::chrono::milliseconds(500);
+
+// A waiting write would overwrite what other clients write from now on.
+void cancel_writes(OpenFile& file) {
+  file.cancel_writes();
+  if (const ScopedGroup* group = file.find_group()) group->get_service().cancel_writes(group->get_handle());
+}
+
+// The operation that `call` starts now has the rest of the call's timeout.
+void deduct_wait(const ClientCall& call, const OpenFile& file) {
+  if (const ScopedGroup* group = file.find_group())
+    group->get_service().set_write_wait(group->get_handle(), call.get_wait_duration());
+}
+
+std::string render_unknown_report(const OpenFile& file) {
+  const ScopedGroup* group = file.find_group();
+  if (group == nullptr) return {};
+  return join_chunks(group->get_service().render_unknown_report(group->get_handle()).content.render_chunks());
+}
+
+}  // namespace
 
 ClientConnection::ClientConnection(ServerContext& context, FileDescriptor socket,
                                    std::function<void()> on_closed)
@@ -19,16 +41,19 @@ ClientConnection::ClientConnection(ServerContext& context, FileDescriptor socket
       client_pid_(protocol::get_peer_credentials(socket.get()).value_or(ucred{}).pid),
       stream_(
           context.loop, std::move(socket), context.admission,
-          [this](const Result<std::string_view>& body) {
-            body ? dispatch_request(*body) : send_status(forward_error(body));
+          [this](const ClientCall& call, const Result<std::string_view>& body) {
+            body ? dispatch_request(call, *body) : send_status(call, forward_error(body));
           },
-          std::bind_front(&ClientConnection::get_max_wait, this),
-          std::bind_front(&ClientConnection::cancel_waiting_writes, this), std::move(on_closed)),
+          std::move(on_closed)),
       client_check_timer_(context.loop.create_timer([this] { check_client(); })) {
   client_check_timer_->set_expiry(Clock::now() + kClientCheckInterval);
 }
 
-ClientConnection::~ClientConnection() { release_resources(); }
+ClientConnection::~ClientConnection() {
+  context_.mounts.erase(this);
+  release_resources();
+  for (auto& [id, barrier] : barriers_) context_.loop.post_task(std::move(barrier.first));
+}
 
 void ClientConnection::check_client() {
   if ((!files_.empty() || !temporary_groups_.empty()) &&
@@ -38,211 +63,354 @@ void ClientConnection::check_client() {
 }
 
 void ClientConnection::release_resources() {
-  for (const auto& [id, file] : files_) file->cancel_writes();
-  cancel_waiting_writes();
-  for (const auto& [id, file] : std::map(files_)) file->abandon_reads();  // May finish a pending close.
+  const std::map files = std::exchange(files_, {});
+  read_only_file_count_ = 0;
+  for (const auto& [id, entry] : files) {
+    if (entry.file) cancel_writes(**entry.file);
+  }
+  for (const auto& [id, entry] : files) {
+    if (entry.file) (*entry.file)->abandon_reads();
+  }
   // Another client may have removed a group already.
-  for (const std::string& path : temporary_groups_) std::ignore = context_.file_system.remove_directory(path);
-  temporary_groups_.clear();
-  read_only_file_ids_.clear();
-  files_.clear();
+  for (const std::string& path : std::exchange(temporary_groups_, {}))
+    std::ignore = context_.file_system.remove_directory(path);
 }
 
-void ClientConnection::cancel_waiting_writes() {
-  for (const auto& [id, file] : files_) {
-    if (const ScopedGroup* group = file->find_group())
-      group->get_service().cancel_writes(group->get_handle());
-  }
+ClientConnection::FileEntry& ClientConnection::add_file(protocol::FileId id, std::string_view path,
+                                                        int flags) {
+  remove_file(id);
+  const bool is_read_only = !is_opened_for_writing(flags);
+  read_only_file_count_ += is_read_only ? 1 : 0;
+  return files_[id] = {.path = std::string(is_mount_ && !is_read_only ? path : ""),
+                       .is_read_only = is_read_only,
+                       .flags = flags};
+}
+
+void ClientConnection::remove_file(protocol::FileId id) {
+  const auto removed = files_.extract(id);
+  if (removed.empty()) return;
+  const FileEntry& entry = removed.mapped();
+  read_only_file_count_ -= entry.is_read_only ? 1 : 0;
+  for (const ClientCall& call : entry.waiting_calls)
+    send_status(call, make_error(EBADF, "the file was closed"));
+  if (entry.file) (*entry.file)->abandon_reads();
 }
 
 template <typename Reply>
-void ClientConnection::send_reply(Reply reply, const ChunkedContent& payload) {
-  std::string frame = protocol::encode_frame(protocol::ReplyBody<Reply>(std::move(reply)), payload.size());
-  stream_.send_reply(std::move(frame), payload);
+void ClientConnection::send_reply(const ClientCall& call, Reply reply, const ChunkedContent& payload) {
+  const protocol::ResponseHeader header{.payload_size = payload.size(), .call = call.id};
+  if (call.id == protocol::kNoCall) return;
+  stream_.send_response(
+      call.id,
+      protocol::encode_frame(header, protocol::ReplyBody<Reply>(std::in_place_index<1>, std::move(reply))),
+      payload);
 }
 
-void ClientConnection::send_listing(Listing listing) {
-  const ChunkedContent reply = encode_listing(std::move(listing));
-  // An empty reply encodes as the tag of a success alone.
-  stream_.send_reply(protocol::encode_frame(protocol::ReplyBody<protocol::EmptyReply>(protocol::EmptyReply{}),
-                                            0, reply.size()),
-                     reply);
-}
-
-void ClientConnection::send_status(const Status& status) {
-  if (status) return send_reply(protocol::EmptyReply{});
-  stream_.send_reply(protocol::encode_frame(protocol::ReplyBody<protocol::EmptyReply>(status.error())));
+void ClientConnection::send_status(const ClientCall& call, const Status& status) {
+  if (status) return send_reply(call, protocol::EmptyReply{});
+  if (call.id == protocol::kNoCall) return;
+  stream_.send_response(call.id,
+                        protocol::encode_frame(protocol::ResponseHeader{.call = call.id},
+                                               protocol::ReplyBody<protocol::EmptyReply>(status.error())));
 }
 
 template <typename Value, typename Handler>
-Callback<Value> ClientConnection::make_callback(Handler on_value) {
-  return [this, self = weak_from_this(), on_value = std::move(on_value)](Result<Value> result) {
+Callback<Value> ClientConnection::make_callback(const ClientCall& call, Handler on_value) {
+  return [this, call, self = weak_from_this(), on_value = std::move(on_value)](Result<Value> result) {
     if (self.expired()) return;
-    if (!result) return send_status(forward_error(result));
+    if (!result) return send_status(call, forward_error(result));
     on_value(std::move(*result));
   };
 }
 
-// A write keeps a quarter of its timeout. The timeout of a path is not known before all of it has arrived.
-Duration ClientConnection::get_max_wait(std::string_view body_prefix) const {
-  const auto id = catch_decode_error([body_prefix]() -> Result<protocol::FileId> {
-    uint64_t request_index = 0;
-    protocol::FileId file_id = 0;
-    ByteReader(body_prefix).read(request_index, file_id);
-    return request_index == protocol::Request(protocol::WriteFileRequest{}).index() ? file_id : 0;
-  });
-  if (const auto found = files_.find(id.value_or(0)); found != files_.end()) {
-    if (const ScopedGroup* group = found->second->find_group())
-      return group->get_service().get_timeout(group->get_handle()) * 3 / 4;
-  }
-  return std::chrono::seconds(1);
+template <typename Value>
+Callback<Value> ClientConnection::make_callback(const ClientCall& call) {
+  return make_callback<Value>(call, [this, call](Value value) { send_reply(call, std::move(value)); });
 }
 
-void ClientConnection::dispatch_request(std::string_view body) {
+bool ClientConnection::has_unfinished_file(std::string_view path) const {
+  return files_.size() > read_only_file_count_ && std::ranges::any_of(files_, [&](const auto& item) {
+           const FileEntry& entry = item.second;
+           return !entry.path.empty() && entry.file && (*entry.file)->has_unfinished_input() &&
+                  context_.file_system.may_affect(entry.path, path);
+         });
+}
+
+void ClientConnection::start_barrier(std::function<void()> task) {
+  const protocol::BarrierRequest request{++last_barrier_id_};
+  auto timer = context_.loop.create_timer([this, request] { handle_request({}, request); });
+  timer->set_expiry(Clock::now() + kBarrierTimeout);
+  barriers_[request.id] = {std::move(task), std::move(timer)};
+  stream_.send_response(
+      protocol::kBarrierCall,
+      protocol::encode_frame(protocol::ResponseHeader{.call = protocol::kBarrierCall}, request));
+}
+
+void ClientConnection::handle_request(const ClientCall& /*call*/, const protocol::BarrierRequest& request) {
+  if (const auto barrier = barriers_.extract(request.id)) barrier.mapped().first();
+}
+
+void ClientConnection::dispatch_request(const ClientCall& call, std::string_view body,
+                                        const std::set<ClientConnection*>& passed_mounts) {
   const Result<protocol::Request> decoded = decode_value<protocol::Request>(body);
-  if (!decoded) return send_status(forward_error(decoded));
-  const auto dispatch = [this](const auto& request) {
+  if (!decoded) return send_status(call, forward_error(decoded));
+  const auto dispatch = [&, this](const auto& request) {
+    if constexpr (requires { request.path; }) {
+      for (ClientConnection* const mount : context_.mounts) {
+        // A request without a response restores a file, and must precede the calls on it.
+        if (mount == this || call.id == protocol::kNoCall || passed_mounts.contains(mount) ||
+            !mount->has_unfinished_file(request.path))
+          continue;
+        std::set<ClientConnection*> mounts = passed_mounts;
+        mounts.insert(mount);
+        return mount->start_barrier([this, self = weak_from_this(), call, text = std::string(body), mounts] {
+          if (!self.expired()) dispatch_request(call, text, mounts);
+        });
+      }
+    }
     if constexpr (requires { request.file; }) {
       const auto found = files_.find(request.file);
-      if (found == files_.end()) return send_status(make_error(EBADF, "file {} is not open", request.file));
-      this->handle_request(request, OpenFilePointer(found->second));
+      const Result<OpenFilePointer> file =
+          found != files_.end() ? found->second.file : make_error(EBADF, "the file is not open");
+      file ? this->handle_request(call, request, *file) : send_status(call, forward_error(file));
     } else {
-      this->handle_request(request);
+      this->handle_request(call, request);
     }
   };
   std::visit(dispatch, *decoded);
 }
 
-void ClientConnection::handle_request(const protocol::StatRequest& request) {
-  context_.file_system.stat_path(
-      request.path,
-      make_callback<FileStatus>([this, path = std::string(request.path)](const FileStatus& status) {
-        if (!status.undecided.empty())
-          return send_status(make_shared_file_error(parse_path(path).value(), status.undecided));
-        send_reply(protocol::StatRequest::Reply{status.attributes, status.size});
-      }));
+// A library's path can name a temporary group, whose name another lineage reuses.
+void ClientConnection::handle_request(const ClientCall& call, const protocol::HelloRequest& request) {
+  is_mount_ = request.is_mount;
+  if (is_mount_) context_.mounts.insert(this);
+  stream_.configure_client(request.clock_id == protocol::get_clock_id(), is_mount_);
+  const uint32_t lineage_id = context_.file_system.get_lineage_id();
+  if (is_mount_ || request.lineage_id.value_or(lineage_id) == lineage_id) return send_reply(call, lineage_id);
+  stream_.ignore_requests();
+  send_status(call, make_error(ENOTCONN, "the session was started again, without this connection's groups"));
 }
 
-void ClientConnection::handle_request(const protocol::ListRequest& request) {
-  context_.file_system.list_directory(
-      request.path, make_callback<Listing>([this](Listing listing) { send_listing(std::move(listing)); }));
+void ClientConnection::extend_waiting_call(const ClientCall& call, std::string_view path) {
+  if (context_.file_system.must_wait(path)) stream_.report_progress(call);
 }
 
-void ClientConnection::handle_request(const protocol::OpenRequest& request) {
-  const bool is_read_only = (request.flags & O_ACCMODE) == O_RDONLY;
-  opener_pid_ = stream_.get_sender_pid();
-  const size_t file_count = files_.size() - (is_read_only ? 0 : read_only_file_ids_.size());
-  const auto add_file = [this, is_read_only](OpenFilePointer file) {
-    files_.emplace(++last_file_id_, std::move(file));
-    if (is_read_only) read_only_file_ids_.insert(last_file_id_);
-    send_reply(last_file_id_);
+void ClientConnection::handle_request(const ClientCall& call, const protocol::StatRequest& request) {
+  FileSystem& file_system = context_.file_system;
+  if (const auto attributes =
+          request.may_predict ? file_system.predict_attributes(request.path) : std::nullopt)
+    return send_reply(call, protocol::StatRequest::Reply{.attributes = *attributes, .is_predicted = true});
+  const auto reply = [this, call, path = std::string(request.path)](const FileStatus& status) {
+    if (!status.undecided.empty() && !is_mount_)
+      return send_status(call, make_shared_file_error(parse_path(path).value(), status.undecided));
+    send_reply(
+        call, protocol::StatRequest::Reply{status.attributes, status.size, status.undecided, status.version});
   };
-  context_.file_system.open_file(
-      request.path, request.flags, make_callback<OpenFilePointer>(add_file),
-      {.lookup_duration = stream_.get_wait_duration(), .pid = client_pid_, .open_file_count = file_count});
+  extend_waiting_call(call, request.path);
+  file_system.stat_path(request.path, make_callback<FileStatus>(call, reply), call.get_wait_duration());
 }
 
-void ClientConnection::handle_request(const protocol::ReadRequest& request, const OpenFilePointer& file) {
+void ClientConnection::handle_request(const ClientCall& call, const protocol::ListRequest& request) {
+  const auto reply = [this, call, path = std::string(request.path)](Listing listing) {
+    const bool is_predicted = is_mount_ && context_.file_system.predicts_member_directories(path, listing);
+    send_reply(call, protocol::ListRequest::Reply{std::move(listing), is_predicted});
+  };
+  extend_waiting_call(call, request.path);
+  context_.file_system.list_directory(request.path, make_callback<Listing>(call, reply),
+                                      call.get_wait_duration());
+}
+
+void ClientConnection::handle_request(const ClientCall& call, const protocol::OpenRequest& request) {
+  const int flags = request.flags;
+  const bool is_writable = is_opened_for_writing(flags);
+  opener_pid_ = stream_.get_sender_pid();
+  OpenCaller caller{.pid = client_pid_,
+                    .open_file_count = files_.size() - (is_writable ? read_only_file_count_ : 0)};
+  if (const std::optional<protocol::MountCaller>& program = request.caller)
+    caller = {program->lookup_duration, program->pid, program->open_file_count,
+              program->will_apply_open_flags};
+  caller.lookup_duration += call.get_wait_duration();
+  add_file(request.new_file, request.path, flags);
+  const auto reply = [this, call, flags, is_writable, id = request.new_file](const OpenFilePointer& file) {
+    const auto found = files_.find(id);
+    if (found == files_.end())
+      return send_status(call, make_error(ECANCELED, "the client has closed the file"));
+    found->second.file = file;
+    // For such a file, this has no effect on the nodes, and saves the mount a round trip.
+    if (is_mount_ && !is_writable) file->apply_open_flags({flags}, [](const Status& /*status*/) {});
+    send_reply(call, protocol::OpenRequest::Reply{describe_file(*file, flags), file->get_client_id(),
+                                                  file->save_checkpoint(),
+                                                  is_writable ? render_unknown_report(*file) : ""});
+  };
+  extend_waiting_call(call, request.path);
+  context_.file_system.open_file(request.path, flags, make_callback<OpenFilePointer>(call, reply), caller);
+}
+
+void ClientConnection::handle_request(const ClientCall& /*call*/, const protocol::RestoreRequest& request) {
+  add_file(request.new_file, request.path, request.flags).file = context_.file_system.restore_file(
+      request.path, request.flags, {request.client_id, request.checkpoint, request.state, request.has_read});
+}
+
+void ClientConnection::handle_request(const ClientCall& /*call*/, const protocol::DiscardRequest& request) {
+  remove_file(request.discarded_file);
+}
+
+void ClientConnection::handle_request(const ClientCall& call, const protocol::AbandonChangeRequest& request) {
+  if (const auto found = files_.find(request.changed_file); found != files_.end() && found->second.file)
+    cancel_writes(**found->second.file);
+  if (!request.report.empty()) context_.file_system.add_unknown_report(request.report, request.client_id);
+  send_status(call, {});
+}
+
+void ClientConnection::handle_request(const ClientCall& call, const protocol::ReadRequest& request,
+                                      const OpenFilePointer& file) {
+  deduct_wait(call, *file);
   file->read(request.offset, request.size,
-             make_callback<ChunkedContent>([this, file](const ChunkedContent& content) {
-               send_reply(protocol::ReadRequest::Reply{file->is_complete()}, content);
+             make_callback<ChunkedContent>(call, [this, call, file](const ChunkedContent& content) {
+               send_reply(call, protocol::ReadRequest::Reply{file->is_complete(), file->get_read_failure()},
+                          content);
              }));
 }
 
-void ClientConnection::handle_request(const protocol::WriteFileRequest& request,
+void ClientConnection::handle_request(const ClientCall& call, const protocol::WaitRequest& request,
                                       const OpenFilePointer& file) {
-  if (const ScopedGroup* group = file->find_group())
-    group->get_service().set_write_wait(group->get_handle(), stream_.get_wait_duration());
-  file->write(request.offset, request.data, [this, self = weak_from_this(), file](const Status& status) {
-    if (self.expired()) return;
-    send_reply(protocol::WriteFileRequest::Reply{status ? std::nullopt : std::optional(status.error()),
-                                                 file->is_complete()});
-  });
-}
-
-void ClientConnection::handle_request(const protocol::CloseRequest& request, const OpenFilePointer& file) {
-  // The file stays in `files_` meanwhile, so that the end of the connection cancels its deferred write.
-  const auto remove_file = [this, self = weak_from_this(), id = request.file](const Status& status) {
-    if (self.expired()) return;
-    files_.erase(id);
-    read_only_file_ids_.erase(id);
-    send_status(status);
+  const auto end_waits = [this, id = request.file](const Status& status) {
+    const auto found = files_.find(id);
+    if (found == files_.end()) return;
+    for (const ClientCall& waiting : std::exchange(found->second.waiting_calls, {}))
+      send_status(waiting, status);
   };
-  request.should_finish ? file->finish(remove_file) : remove_file({});
+  std::vector<ClientCall>& calls = files_.at(request.file).waiting_calls;
+  calls.push_back(call);
+  if (calls.size() == 1) {
+    file->wait_until_readable([end_waits, self = weak_from_this()](const Status& status) {
+      if (!self.expired()) end_waits(status);
+    });
+  }
+  if (request.should_block || calls.empty()) return;
+  calls.back().id = protocol::kNoCall;  // The first one records that the file has this connection's callback.
+  if (calls.size() > 1) calls.pop_back();
+  send_status(call, make_error(EAGAIN, "the stream has nothing to read"));
 }
 
-void ClientConnection::handle_request(const protocol::MakeDirectoryRequest& request) {
-  send_status(context_.file_system.make_directory(request.path));
+void ClientConnection::handle_request(const ClientCall& call, const protocol::ChangeRequest& request,
+                                      const OpenFilePointer& file) {
+  const FileEntry& entry = files_.at(request.file);
+  if (request.kind == protocol::ChangeKind::kFinish && is_mount_) {
+    file->abandon_reads();
+    context_.file_system.finish_closed_file(entry.path, file);
+    remove_file(request.file);
+    return send_reply(call, protocol::ChangeRequest::Reply{});
+  }
+  if (has_several_operations(*file, request)) stream_.report_progress(call);
+  deduct_wait(call, *file);
+  apply_change(
+      *file, request,
+      [this, call, self = weak_from_this(), file, flags = entry.flags](const Result<uint64_t>& size) {
+        if (self.expired()) return;
+        const std::shared_ptr<const StoredReport> report = file->take_report();
+        send_reply(call,
+                   protocol::ChangeRequest::Reply{size ? std::nullopt : std::optional(size.error()),
+                                                  file->is_complete(),
+                                                  report ? std::optional(report->operation) : std::nullopt,
+                                                  size.value_or(0), describe_file(*file, flags)},
+                   report ? report->content : ChunkedContent());
+      });
 }
 
-void ClientConnection::handle_request(const protocol::RemoveDirectoryRequest& request) {
+void ClientConnection::handle_request(const ClientCall& call, const protocol::VersionRequest& /*request*/,
+                                      const OpenFilePointer& file) {
+  deduct_wait(call, *file);
+  file->read_version(make_callback<FileVersion>(call));
+}
+
+void ClientConnection::handle_request(const ClientCall& call,
+                                      const protocol::EarliestTimeRequest& /*request*/,
+                                      const OpenFilePointer& file) {
+  deduct_wait(call, *file);
+  file->read_earliest_time(make_callback<uint64_t>(call));
+}
+
+void ClientConnection::handle_request(const ClientCall& call, const protocol::MakeDirectoryRequest& request) {
+  send_status(call, context_.file_system.make_directory(request.path));
+}
+
+void ClientConnection::handle_request(const ClientCall& call,
+                                      const protocol::RemoveDirectoryRequest& request) {
   temporary_groups_.erase(std::string(request.path));
-  send_status(context_.file_system.remove_directory(request.path));
+  context_.unclaimed_groups.erase(std::string(request.path));
+  send_status(call, context_.file_system.remove_directory(request.path));
 }
 
-void ClientConnection::handle_request(const protocol::TemporaryGroupRequest& /*request*/) {
+void ClientConnection::handle_request(const ClientCall& call,
+                                      const protocol::TemporaryGroupRequest& /*request*/) {
   std::string path;
   Status status;
   do {
     path = fmt::format("groups/temporary-{}", ++context_.temporary_group_count);
-    status = context_.file_system.make_directory(path);
+    status = context_.file_system.make_directory(path, client_pid_);
   } while (!status && status.error().code == EEXIST);
-  if (!status) return send_status(status);
+  if (!status) return send_status(call, status);
   temporary_groups_.insert(path);
-  send_reply(path);
+  send_reply(call, path);
 }
 
-void ClientConnection::handle_request(const protocol::ShareConnectionRequest& /*request*/) {
+void ClientConnection::handle_request(const ClientCall& /*call*/,
+                                      const protocol::ClaimGroupRequest& request) {
+  if (context_.unclaimed_groups.erase(std::string(request.path)) > 0) temporary_groups_.emplace(request.path);
+}
+
+void ClientConnection::handle_request(const ClientCall& /*call*/,
+                                      const protocol::ShareConnectionRequest& /*request*/) {
   client_check_timer_.reset();
-  send_status({});
 }
 
-void ClientConnection::handle_request(const protocol::TopologyRequest& /*request*/) {
+void ClientConnection::handle_request(const ClientCall& call, const protocol::TopologyRequest& /*request*/) {
   constexpr uint64_t kBytesPerDaemon = sizeof(DaemonStatus) + 128;  // With its encoding.
   const auto memory =
       reserve_memory(context_.file_system.get_budget(), context_.session.count_daemons() * kBytesPerDaemon);
-  memory ? send_reply(context_.session.get_topology()) : send_status(forward_error(memory));
+  memory ? send_reply(call, context_.session.get_topology()) : send_status(call, forward_error(memory));
 }
 
-void ClientConnection::handle_request(const protocol::CountersRequest& /*request*/) {
-  send_reply(context_.session.get_counters());
+void ClientConnection::handle_request(const ClientCall& call, const protocol::CountersRequest& /*request*/) {
+  send_reply(call, context_.session.get_counters());
 }
 
-void ClientConnection::handle_request(const protocol::RemoveDaemonsRequest& request) {
+void ClientConnection::handle_request(const ClientCall& call, const protocol::RemoveDaemonsRequest& request) {
   const Result<NameSet> names = NameSet::parse(request.names);
-  if (!names) return send_status(forward_error(names));
-  context_.session.remove_daemons(*names, [this, self = weak_from_this()](const Status& status) {
-    if (!self.expired()) send_status(status);
+  if (!names) return send_status(call, forward_error(names));
+  context_.session.remove_daemons(*names, [this, call, self = weak_from_this()](const Status& status) {
+    if (!self.expired()) send_status(call, status);
   });
 }
 
-void ClientConnection::handle_request(const protocol::GuessJobsRequest& /*request*/) {
-  context_.file_system.guess_jobs(
-      make_callback<Listing>([this](Listing listing) { send_listing(std::move(listing)); }));
+void ClientConnection::handle_request(const ClientCall& call, const protocol::GuessJobsRequest& /*request*/) {
+  context_.file_system.guess_jobs(make_callback<Listing>(call, [this, call](Listing listing) {
+    send_reply(call, protocol::ListRequest::Reply{std::move(listing)});
+  }));
 }
 
-void ClientConnection::handle_request(const protocol::SurveyRequest& /*request*/,
+void ClientConnection::handle_request(const ClientCall& call, const protocol::SurveyRequest& /*request*/,
                                       const OpenFilePointer& file) {
   const ScopedGroup* group = file->find_group();
-  send_reply(group != nullptr ? group->get_service().get_survey(group->get_handle()) : JobSurvey());
+  send_reply(call, group != nullptr ? group->get_service().get_survey(group->get_handle()) : JobSurvey());
 }
 
-void ClientConnection::handle_request(const protocol::FormatNodesRequest& request,
+void ClientConnection::handle_request(const ClientCall& call, const protocol::FormatNodesRequest& request,
                                       const OpenFilePointer& file) {
   const ScopedGroup* group = file->find_group();
   const Result<NameSet> members = NameSet::parse_selector(request.members);
-  if (!members) return send_status(forward_error(members));
-  send_reply(group != nullptr ? group->get_service().format_nodes(group->get_handle(), *members) : "");
+  if (!members) return send_status(call, forward_error(members));
+  send_reply(call, group != nullptr ? group->get_service().format_nodes(group->get_handle(), *members) : "");
 }
 
-void ClientConnection::handle_request(const protocol::ShutDownRequest& request) {
-  const auto reply =
-      make_callback<ShutdownReport>([this](ShutdownReport report) { send_reply(std::move(report)); });
-  context_.session.shut_down(request.stop_policy, [reply, on_shut_down = context_.on_shut_down](
-                                                      const Result<ShutdownReport>& report) {
-    reply(report);
-    if (report) on_shut_down();
-  });
+void ClientConnection::handle_request(const ClientCall& call, const protocol::ShutDownRequest& request) {
+  context_.session.shut_down(request.stop_policy,
+                             [reply = make_callback<ShutdownReport>(call),
+                              on_shut_down = context_.on_shut_down](const Result<ShutdownReport>& report) {
+                               reply(report);
+                               if (report) on_shut_down();
+                             });
 }
 
 }  // namespace tgfs

@@ -10,12 +10,17 @@
 
 namespace tgfs {
 
+class ClientConnection;
+
 struct ServerContext {
   EventLoop& loop;
   FileSystem& file_system;
   SessionService& session;
   std::function<void()> on_shut_down;
   uint64_t temporary_group_count = 0;
+  std::set<ClientConnection*> mounts;
+  // The temporary groups of earlier front ends that no connection has claimed, each with its client's PID.
+  std::map<std::string, pid_t> unclaimed_groups = file_system.list_temporary_groups();
   std::shared_ptr<RequestAdmission> admission =
       std::make_shared<RequestAdmission>(RequestAdmission{file_system.get_budget()});
 };
@@ -26,51 +31,85 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   ~ClientConnection();
 
  private:
-  Duration get_max_wait(std::string_view body_prefix) const;
-  // A waiting write would overwrite what other clients write from now on.
-  void cancel_waiting_writes();
+  struct FileEntry {
+    Result<OpenFilePointer> file = make_error(EBADF, "the open of the file is pending");
+    std::string path;           // Only of a mount's file that is open for writing.
+    bool is_read_only = false;  // It then takes nothing of the memory that is kept for `ctl`.
+    int flags = 0;
+    std::vector<ClientCall> waiting_calls;  // Each is a WaitRequest.
+  };
+
   void release_resources();
   // A forked child may keep the socket open after the client has exited.
   void check_client();
-  void dispatch_request(std::string_view body);
-  void handle_request(const client_protocol::StatRequest& request);
-  void handle_request(const client_protocol::ListRequest& request);
-  void handle_request(const client_protocol::OpenRequest& request);
-  void handle_request(const client_protocol::ReadRequest& request, const OpenFilePointer& file);
-  void handle_request(const client_protocol::WriteFileRequest& request, const OpenFilePointer& file);
-  void handle_request(const client_protocol::CloseRequest& request, const OpenFilePointer& file);
-  void handle_request(const client_protocol::MakeDirectoryRequest& request);
-  void handle_request(const client_protocol::RemoveDirectoryRequest& request);
-  void handle_request(const client_protocol::TemporaryGroupRequest& request);
-  void handle_request(const client_protocol::ShareConnectionRequest& request);
-  void handle_request(const client_protocol::TopologyRequest& request);
-  void handle_request(const client_protocol::CountersRequest& request);
-  void handle_request(const client_protocol::RemoveDaemonsRequest& request);
-  void handle_request(const client_protocol::ShutDownRequest& request);
-  void handle_request(const client_protocol::GuessJobsRequest& request);
-  void handle_request(const client_protocol::SurveyRequest& request, const OpenFilePointer& file);
-  void handle_request(const client_protocol::FormatNodesRequest& request, const OpenFilePointer& file);
+  FileEntry& add_file(client_protocol::FileId id, std::string_view path, int flags);
+  void remove_file(client_protocol::FileId id);
+  // A call that waits for the last close of another file has its whole timeout after that.
+  void extend_waiting_call(const ClientCall& call, std::string_view path);
+  // Whether this mount has a file whose last close may affect `path`.
+  bool has_unfinished_file(std::string_view path) const;
+  // The kernel tells a mount of a last close only after that has returned. Runs `task` when this mount has
+  // passed on those so far.
+  void start_barrier(std::function<void()> task);
+  // A request first passes a barrier of each mount that needs one, except for `passed_mounts`.
+  void dispatch_request(const ClientCall& call, std::string_view body,
+                        const std::set<ClientConnection*>& passed_mounts = {});
+  void handle_request(const ClientCall& call, const client_protocol::BarrierRequest& request);
+  void handle_request(const ClientCall& call, const client_protocol::HelloRequest& request);
+  void handle_request(const ClientCall& call, const client_protocol::StatRequest& request);
+  void handle_request(const ClientCall& call, const client_protocol::ListRequest& request);
+  void handle_request(const ClientCall& call, const client_protocol::OpenRequest& request);
+  void handle_request(const ClientCall& call, const client_protocol::RestoreRequest& request);
+  void handle_request(const ClientCall& call, const client_protocol::DiscardRequest& request);
+  void handle_request(const ClientCall& call, const client_protocol::AbandonChangeRequest& request);
+  void handle_request(const ClientCall& call, const client_protocol::MakeDirectoryRequest& request);
+  void handle_request(const ClientCall& call, const client_protocol::RemoveDirectoryRequest& request);
+  void handle_request(const ClientCall& call, const client_protocol::TemporaryGroupRequest& request);
+  void handle_request(const ClientCall& call, const client_protocol::ClaimGroupRequest& request);
+  void handle_request(const ClientCall& call, const client_protocol::ShareConnectionRequest& request);
+  void handle_request(const ClientCall& call, const client_protocol::TopologyRequest& request);
+  void handle_request(const ClientCall& call, const client_protocol::CountersRequest& request);
+  void handle_request(const ClientCall& call, const client_protocol::RemoveDaemonsRequest& request);
+  void handle_request(const ClientCall& call, const client_protocol::ShutDownRequest& request);
+  void handle_request(const ClientCall& call, const client_protocol::GuessJobsRequest& request);
+  void handle_request(const ClientCall& call, const client_protocol::ReadRequest& request,
+                      const OpenFilePointer& file);
+  void handle_request(const ClientCall& call, const client_protocol::WaitRequest& request,
+                      const OpenFilePointer& file);
+  void handle_request(const ClientCall& call, const client_protocol::ChangeRequest& request,
+                      const OpenFilePointer& file);
+  void handle_request(const ClientCall& call, const client_protocol::VersionRequest& request,
+                      const OpenFilePointer& file);
+  void handle_request(const ClientCall& call, const client_protocol::EarliestTimeRequest& request,
+                      const OpenFilePointer& file);
+  void handle_request(const ClientCall& call, const client_protocol::SurveyRequest& request,
+                      const OpenFilePointer& file);
+  void handle_request(const ClientCall& call, const client_protocol::FormatNodesRequest& request,
+                      const OpenFilePointer& file);
 
   template <typename Reply>
-  void send_reply(Reply reply, const ChunkedContent& payload = {});
-  void send_listing(Listing listing);
-  void send_status(const Status& status);
+  void send_reply(const ClientCall& call, Reply reply, const ChunkedContent& payload = {});
+  void send_status(const ClientCall& call, const Status& status);
   // Returns a callback that sends an error or passes the value to `on_value`, unless the connection has
   // ended.
   template <typename Value, typename Handler>
-  Callback<Value> make_callback(Handler on_value);
+  Callback<Value> make_callback(const ClientCall& call, Handler on_value);
+  // The same, for a value that is the reply.
+  template <typename Value>
+  Callback<Value> make_callback(const ClientCall& call);
 
   ServerContext& context_;
   pid_t client_pid_;
-  pid_t opener_pid_ =
-      client_pid_;  // Of the latest file. A client may become a daemon after it has connected.
+  // Of the latest file. A client may become a daemon after it has connected.
+  pid_t opener_pid_ = client_pid_;
+  bool is_mount_ = false;
   FrameStream stream_;
-  std::map<client_protocol::FileId, OpenFilePointer> files_;
-  std::set<client_protocol::FileId>
-      read_only_file_ids_;  // They take nothing of the memory that is kept for `ctl`.
-  client_protocol::FileId last_file_id_ = 0;
+  std::map<client_protocol::FileId, FileEntry> files_;
+  size_t read_only_file_count_ = 0;
   std::set<std::string> temporary_groups_;
   std::unique_ptr<Timer> client_check_timer_;
+  std::map<uint64_t, std::pair<std::function<void()>, std::unique_ptr<Timer>>> barriers_;
+  uint64_t last_barrier_id_ = 0;
 };
 
 }  // namespace tgfs

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "base/common/process_state.h"
 #include "runtime/client_protocol/frame.h"
 #include "runtime/client_protocol/unix_socket.h"
 #include "vfs/socket/client_connection.h"
@@ -15,34 +16,40 @@ constexpr Duration kAcceptRetryInterval = std::chrono::milliseconds(100);
 // Less than a named group takes, so that a client can connect to remove one.
 constexpr uint64_t kConnectionBytes = 2 << 10;
 
-// The client takes the error for the reply to its first request.
+constexpr Duration kOwnerCheckInterval = std::chrono::milliseconds(500);
+
 void refuse_connection(int descriptor, const Error& error) {
-  const std::string frame =
-      client_protocol::encode_frame(client_protocol::ReplyBody<client_protocol::EmptyReply>(error));
+  const std::string frame = client_protocol::encode_frame(
+      client_protocol::ResponseHeader{}, client_protocol::ReplyBody<client_protocol::EmptyReply>(error));
   ::send(descriptor, frame.data(), frame.size(), MSG_NOSIGNAL);
 }
 
 class SocketServer final : public ClientServer {
  public:
-  SocketServer(ServerContext context, std::string socket_path, FileDescriptor listener)
+  SocketServer(ServerContext context, int listener)
       : context_(std::move(context)),
-        socket_path_(std::move(socket_path)),
-        socket_file_(::open(socket_path_.c_str(), O_PATH | O_CLOEXEC)),
-        listener_(std::move(listener)),
-        watch_(context_.loop.watch_descriptor(listener_.get(), [this](bool, bool) { accept_connection(); })),
-        retry_timer_(context_.loop.create_timer([this] { watch_->set_interest(true, false); })) {}
-
-  // After the deletion of the session directory, the path may be another session's.
-  ~SocketServer() override {
-    std::error_code error;
-    if (std::filesystem::equivalent(get_descriptor_path(socket_file_), socket_path_, error))
-      ::unlink(socket_path_.c_str());
+        listener_(listener),
+        watch_(context_.loop.watch_descriptor(listener_, [this](bool, bool) { accept_connection(); })),
+        retry_timer_(context_.loop.create_timer([this] { watch_->set_interest(true, false); })),
+        owner_check_timer_(context_.loop.create_timer([this] { remove_abandoned_groups(); })) {
+    owner_check_timer_->set_expiry(Clock::now() + kOwnerCheckInterval);
   }
 
  private:
+  // An idle client claims its temporary groups only at its next call.
+  void remove_abandoned_groups() {
+    std::erase_if(context_.unclaimed_groups, [this](const auto& group) {
+      if (!has_process_exited(group.second)) return false;
+      std::ignore = context_.file_system.remove_directory(group.first);
+      return true;
+    });
+    if (!context_.unclaimed_groups.empty())
+      owner_check_timer_->set_expiry(Clock::now() + kOwnerCheckInterval);
+  }
+
   void accept_connection() {
     const auto accept_socket = [this] {
-      return FileDescriptor(::accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      return FileDescriptor(::accept4(listener_, nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
     };
     if (!spare_descriptor_) spare_descriptor_ = FileDescriptor(::open("/", O_PATH | O_CLOEXEC));
     FileDescriptor socket = accept_socket();
@@ -72,25 +79,39 @@ class SocketServer final : public ClientServer {
   }
 
   ServerContext context_;
-  std::string socket_path_;
-  FileDescriptor socket_file_;
-  FileDescriptor listener_;
+  int listener_;
   FileDescriptor spare_descriptor_;  // Closed in order to refuse a connection with its cause.
   std::unique_ptr<DescriptorWatch> watch_;
   std::unique_ptr<Timer> retry_timer_;
+  std::unique_ptr<Timer> owner_check_timer_;
   std::map<int, std::shared_ptr<ClientConnection>> connections_;
 };
 
 }  // namespace
 
-Result<std::unique_ptr<ClientServer>> create_client_server(EventLoop& loop, FileSystem& file_system,
-                                                           SessionService& session,
-                                                           const std::string& socket_path,
-                                                           std::function<void()> on_shut_down) {
-  Result<FileDescriptor> listener = client_protocol::listen_on_socket(socket_path);
-  if (!listener) return forward_error(listener);
+Result<std::unique_ptr<ClientListener>> ClientListener::create(const std::string& socket_path) {
+  return client_protocol::listen_on_socket(socket_path).map([&](FileDescriptor&& socket) {
+    return std::make_unique<ClientListener>(socket_path, std::move(socket));
+  });
+}
+
+ClientListener::ClientListener(std::string socket_path, FileDescriptor socket)
+    : socket_path_(std::move(socket_path)),
+      socket_file_(::open(socket_path_.c_str(), O_PATH | O_CLOEXEC)),
+      socket_(std::move(socket)) {}
+
+// After the deletion of the session directory, the path may be another session's.
+ClientListener::~ClientListener() {
+  std::error_code error;
+  if (std::filesystem::equivalent(get_descriptor_path(socket_file_), socket_path_, error))
+    ::unlink(socket_path_.c_str());
+}
+
+std::unique_ptr<ClientServer> create_client_server(EventLoop& loop, FileSystem& file_system,
+                                                   SessionService& session, const ClientListener& listener,
+                                                   std::function<void()> on_shut_down) {
   return std::make_unique<SocketServer>(ServerContext{loop, file_system, session, std::move(on_shut_down)},
-                                        socket_path, std::move(*listener));
+                                        listener.get_descriptor());
 }
 
 }  // namespace tgfs

@@ -5,40 +5,62 @@
 #include <array>
 #include <climits>
 
-#include "runtime/client_protocol/frame.h"
 #include "vfs/namespace/output_vector.h"
 
 namespace tgfs {
 
-using client_protocol::FrameHeader;
+using client_protocol::kNoCall;
+using client_protocol::RequestHeader;
+using client_protocol::ResponseHeader;
 
 // A request of at most this size never waits for another.
 constexpr uint64_t kMaxSmallRequestBytes = uint64_t{64} << 10;
 // A slice is still in the L2 cache when the kernel copies it.
 constexpr uint64_t kPayloadSliceBytes = uint64_t{256} << 10;
+constexpr uint64_t kMaxInputBytesPerTurn = uint64_t{1} << 20;
+// A client that does not read its responses can start no further call.
+constexpr size_t kMaxQueuedResponseCount = 1024;
 constexpr Duration kReservationRetryInterval = std::chrono::milliseconds(5);
+constexpr Duration kMinProgressInterval = std::chrono::milliseconds(20);
 
 FrameStream::FrameStream(EventLoop& loop, FileDescriptor socket, std::shared_ptr<RequestAdmission> admission,
-                         std::function<void(Result<std::string_view>)> on_request,
-                         std::function<Duration(std::string_view)> get_max_wait,
-                         std::function<void()> on_canceled, std::function<void()> on_closed)
-    : socket_(std::move(socket)),
+                         std::function<void(const ClientCall&, Result<std::string_view>)> on_request,
+                         std::function<void()> on_closed)
+    : loop_(loop),
+      socket_(std::move(socket)),
       on_request_(std::move(on_request)),
-      get_max_wait_(std::move(get_max_wait)),
-      on_canceled_(std::move(on_canceled)),
+      on_closed_(std::move(on_closed)),
       admission_(std::move(admission)),
-      memory_(admission_->budget),
-      retry_timer_(loop.create_timer([this] { watch_->set_interest(true, !output_.empty()); })) {
+      input_memory_(admission_->budget),
+      output_memory_(admission_->budget),
+      retry_timer_(loop.create_timer([this] { handle_input(); })) {
   // A large result then takes few turns of the loop. The kernel clamps the size to net.core.wmem_max.
   const int send_buffer_bytes = 4 << 20;
   ::setsockopt(socket_.get(), SOL_SOCKET, SO_SNDBUF, &send_buffer_bytes, sizeof send_buffer_bytes);
   const int passes_credentials = 1;
   ::setsockopt(socket_.get(), SOL_SOCKET, SO_PASSCRED, &passes_credentials, sizeof passes_credentials);
-  watch_ = loop.watch_descriptor(
-      socket_.get(), [this, on_closed = std::move(on_closed)](bool is_readable, bool is_writable) {
-        if (is_writable) flush_output();
-        if (is_readable && !(receive_input() && deliver_request())) on_closed();
-      });
+  watch_ = loop.watch_descriptor(socket_.get(), [this](bool is_readable, bool is_writable) {
+    if (is_writable) flush_output();
+    if (is_readable) handle_input();
+  });
+}
+
+FrameStream::~FrameStream() {
+  for (const auto& [id, size] : large_request_sizes_) admission_->large_request_bytes -= size;
+}
+
+void FrameStream::configure_client(bool has_same_clock, bool is_mount) {
+  has_same_clock_ = has_same_clock;
+  is_mount_ = is_mount;
+}
+
+void FrameStream::handle_input() {
+  if (receive_input()) return update_interest();
+  std::exchange(on_closed_, nullptr)();
+}
+
+void FrameStream::update_interest() {
+  watch_->set_interest(!is_waiting_for_memory_ && output_.size() < kMaxQueuedResponseCount, !output_.empty());
 }
 
 ssize_t FrameStream::receive_bytes(std::span<char> buffer) {
@@ -56,117 +78,122 @@ ssize_t FrameStream::receive_bytes(std::span<char> buffer) {
   return size;
 }
 
-// Reads until the socket is empty, so that the request of a client that has already timed out and closed its
-// connection never runs.
+// Reads beyond a request before it delivers it, so that the last one of a client that has exited never runs.
 bool FrameStream::receive_input() {
-  std::array<char, 65536> buffer;
-  while (input_.size() + discarded_size_ <= client_protocol::kMaxRequestBytes) {
-    if (!admit_request()) {
-      watch_->set_interest(false, !output_.empty());
-      retry_timer_->set_expiry(Clock::now() + kReservationRetryInterval);
-      return true;
-    }
-    if (admission_status_ && !*admission_status_) {
-      discarded_size_ += input_.size() - sizeof(FrameHeader);
-      input_.resize(sizeof(FrameHeader));
-      input_.shrink_to_fit();
-    }
-    const ssize_t size = receive_bytes(buffer);
-    if (size <= 0) return size < 0 && errno == EAGAIN;
-    input_.append(buffer.data(), size);
-    if (input_.starts_with(client_protocol::get_cancellation_frame())) {
-      input_.erase(0, sizeof(FrameHeader));
-      if (is_request_pending_) on_canceled_();
-    }
-    if ((is_request_pending_ && !input_.empty()) ||
-        (!admission_status_ && input_.size() > 2 * kMaxSmallRequestBytes))
+  std::array<char, kMaxSmallRequestBytes> buffer;
+  bool is_drained = false;
+  for (uint64_t turn_size = 0;;) {
+    if (client_protocol::read_version(input_) != client_protocol::kVersion) {
+      queue_frame(client_protocol::encode_frame(ResponseHeader{}, std::monostate{}), {});  // Has the version.
       return false;
+    }
+    if (RequestHeader header; input_.size() >= sizeof header) {
+      std::memcpy(&header, input_.data(), sizeof header);
+      if (header.body_size > client_protocol::kMaxRequestBytes) return false;
+      if ((is_waiting_for_memory_ = !admit_request(header))) {
+        retry_timer_->set_expiry(Clock::now() + kReservationRetryInterval);
+        return true;
+      }
+      if (admission_status_ && !*admission_status_) {
+        const uint64_t size = std::min<uint64_t>(header.body_size, input_.size() - sizeof header);
+        header.body_size -= size;
+        input_.erase(sizeof header, size);
+        std::memcpy(input_.data(), &header, sizeof header);
+      }
+      if (input_.size() >= sizeof header + header.body_size + (is_drained ? 0 : 1)) {
+        deliver_request(header);
+        continue;
+      }
+    }
+    if (is_drained) return true;
+    const ssize_t size = receive_bytes(buffer);
+    if (size == 0 || (size < 0 && errno != EAGAIN)) return false;
+    if (size > 0) input_.append(buffer.data(), size);
+    is_drained = size < 0 || (turn_size += size) > kMaxInputBytesPerTurn;
   }
-  return false;
 }
 
-bool FrameStream::admit_request() {
-  FrameHeader header;
-  if (admission_status_ || input_.size() < sizeof header) return true;
-  std::memcpy(&header, input_.data(), sizeof header);
-  const uint64_t size = std::min(header.body_size, client_protocol::kMaxRequestBytes);
+ClientCall FrameStream::make_call(const RequestHeader& header) {
+  const TimePoint now = Clock::now();
+  if (header.call == kNoCall) return {.start_time = now};
+  clock_offset_ = std::min(clock_offset_.value_or(Duration::max()), now - header.start_time);
+  return {header.call, header.start_time + (has_same_clock_ ? Duration() : *clock_offset_), header.timeout};
+}
+
+bool FrameStream::admit_request(const RequestHeader& header) {
+  const uint64_t size = header.body_size;
+  if (admission_status_) return true;
   if (size <= kMaxSmallRequestBytes) {
     // A whole request is delivered in this turn of the loop.
-    if (input_.size() < sizeof header + size) admission_status_ = memory_.resize(2 * size);
+    if (input_.size() < sizeof header + size) admission_status_ = input_memory_.resize(2 * size);
     return true;
   }
   // A write copies its data, and then needs room in the write window. So further requests wait in their
-  // sockets, where they cost nothing, long before the budget would refuse them.
+  // sockets, where they cost nothing, long before the budget would refuse them. Each keeps a quarter of its
+  // timeout.
   const MemoryBudget& budget = *admission_->budget;
-  if (!wait_start_) wait_start_ = Clock::now();
-  wait_duration_ = Clock::now() - *wait_start_;
-  if (admission_->large_request_bytes > budget.get_limit_bytes() / 32 &&
+  if (!is_mount_ && admission_->large_request_bytes > budget.get_limit_bytes() / 32 &&
       budget.get_used_bytes() + 2 * size > budget.get_limit_bytes() / 2 &&
-      wait_duration_ < get_max_wait_(std::string_view(input_).substr(sizeof header)))
+      make_call(header).get_wait_duration() < header.timeout * 3 / 4)
     return false;
-  admission_status_ = memory_.resize(2 * size);
+  admission_status_ = input_memory_.resize(2 * size);
   if (!*admission_status_) return true;
-  admission_->large_request_bytes += large_request_size_ = size;
-  input_.reserve(sizeof header + size);
+  if (header.call != kNoCall && large_request_sizes_.emplace(header.call, size).second)
+    admission_->large_request_bytes += size;
+  input_.reserve(sizeof header + size + kMaxSmallRequestBytes);
   return true;
 }
 
-void FrameStream::end_request() {
-  is_request_pending_ = false;
-  wait_start_.reset();
-  wait_duration_ = {};
-  admission_->large_request_bytes -= std::exchange(large_request_size_, 0);
+void FrameStream::deliver_request(const RequestHeader& header) {
+  const ClientCall call = make_call(header);
+  Status status = std::exchange(admission_status_, {}).value_or(Status());
+  // Invariant: a call for which its client no longer waits does not start.
+  if (call.id != kNoCall && call.get_wait_duration() >= call.timeout + client_protocol::kDeadlineTolerance)
+    status =
+        make_error(ETIMEDOUT, "the request arrived after its timeout of {}", format_duration(call.timeout));
+  input_memory_.force_size(input_.size());
+  if (!is_ignoring_requests_)
+    on_request_(call,
+                status.map([&] { return std::string_view(input_).substr(sizeof header, header.body_size); }));
+  input_.erase(0, sizeof header + header.body_size);
+  if (input_.empty() || header.body_size > kMaxSmallRequestBytes) input_.shrink_to_fit();
+  input_memory_.force_size(0);
 }
 
-bool FrameStream::deliver_request() {
-  FrameHeader header;
-  if (input_.size() < sizeof header) return true;
-  std::memcpy(&header, input_.data(), sizeof header);
-  if (header.version != client_protocol::kVersion) {
-    send_reply(client_protocol::encode_frame(std::monostate{}));  // Its header tells the client the version.
-    return false;
-  }
-  const size_t received_size = input_.size() + discarded_size_ - sizeof header;
-  const bool is_canceled =
-      received_size > header.body_size && received_size - header.body_size == sizeof header;
-  if (is_request_pending_ || !output_.empty() || (received_size > header.body_size && !is_canceled))
-    return false;
-  if (is_canceled) admission_status_ = make_error(ECANCELED, "the client has canceled the request");
-  if (received_size < header.body_size) return true;
-  is_request_pending_ = true;
-  discarded_size_ = 0;
-  memory_.force_size(0);
-  MemoryReservation frame_memory(admission_->budget);
-  frame_memory.force_size(input_.size());
-  on_request_(std::exchange(admission_status_, {}).value_or(Status()).map([&] {
-    return std::string_view(input_).substr(sizeof header);
-  }));
-  input_.clear();
-  input_.shrink_to_fit();
-  return true;
+void FrameStream::report_progress(const ClientCall& call) {
+  const Duration interval = std::max(call.timeout / 2, kMinProgressInterval);
+  const auto& timer = progress_timers_[call.id] = loop_.create_timer([this, id = call.id, interval] {
+    progress_timers_.at(id)->set_expiry(Clock::now() + interval);
+    queue_frame(client_protocol::encode_frame(ResponseHeader{.call = id}, std::monostate{}), {});
+  });
+  timer->set_expiry(call.start_time + interval);
 }
 
-void FrameStream::send_reply(std::string frame, const ChunkedContent& payload) {
-  end_request();
-  memory_.force_size(frame.size() + std::min(payload.size(), kPayloadSliceBytes));
-  output_.push_back(make_bytes(std::move(frame)));
-  payload_ = payload;
-  render_payload();
-  flush_output();
+void FrameStream::send_response(client_protocol::CallId id, std::string frame,
+                                const ChunkedContent& payload) {
+  progress_timers_.erase(id);
+  if (const auto entry = large_request_sizes_.extract(id)) admission_->large_request_bytes -= entry.mapped();
+  queue_frame(std::move(frame), payload);
 }
 
-void FrameStream::render_payload() {
-  for (Bytes& chunk : payload_.get_range(0, kPayloadSliceBytes).render_chunks())
-    output_.push_back(std::move(chunk));
-  payload_ = payload_.size() > kPayloadSliceBytes ? payload_.get_range(kPayloadSliceBytes) : ChunkedContent();
+void FrameStream::queue_frame(std::string frame, const ChunkedContent& payload) {
+  const uint64_t storage_bytes = frame.size() + std::min(payload.size(), kPayloadSliceBytes);
+  output_memory_.force_size(output_memory_.size() + storage_bytes);
+  output_.push_back({{make_bytes(std::move(frame))}, payload, storage_bytes});
+  if (output_.size() == 1) flush_output();
 }
 
 void FrameStream::flush_output() {
   // A client that reads as fast as this loop sends must not keep the event loop to itself.
-  constexpr ssize_t kMaxBytesPerTurn = kPayloadSliceBytes;
-  for (ssize_t turn_size = 0; !output_.empty() && turn_size < kMaxBytesPerTurn;) {
-    std::vector<iovec> vectors(std::min<size_t>(output_.size(), IOV_MAX));
-    for (size_t index = 0; index < vectors.size(); ++index) vectors[index] = make_iovec(output_[index]);
+  for (uint64_t turn_size = 0; !output_.empty() && turn_size < kPayloadSliceBytes;) {
+    auto& [chunks, payload, storage_bytes] = output_.front();
+    if (chunks.size() <= 1 && payload.size() > 0 && (chunks.empty() || chunks[0].view.size() < 4096)) {
+      std::ranges::move(payload.get_range(0, kPayloadSliceBytes).render_chunks(), std::back_inserter(chunks));
+      payload =
+          payload.size() > kPayloadSliceBytes ? payload.get_range(kPayloadSliceBytes) : ChunkedContent();
+    }
+    std::vector<iovec> vectors(std::min<size_t>(chunks.size(), IOV_MAX));
+    for (size_t index = 0; index < vectors.size(); ++index) vectors[index] = make_iovec(chunks[index]);
     const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
     ssize_t sent_size = ::sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
     if (sent_size < 0) {
@@ -174,17 +201,17 @@ void FrameStream::flush_output() {
       // The next read reports the end of the connection.
       ::shutdown(socket_.get(), SHUT_RDWR);
       output_.clear();
-      payload_ = {};
+      break;
     }
     turn_size += sent_size;
-    for (; !output_.empty() && sent_size >= std::ssize(output_.front().view); output_.pop_front()) {
-      sent_size -= std::ssize(output_.front().view);
-    }
-    if (!output_.empty()) output_.front().view.remove_prefix(sent_size);
-    if (output_.empty()) render_payload();
-    if (output_.empty()) memory_.force_size(0);
+    for (; !chunks.empty() && sent_size >= std::ssize(chunks.front().view); chunks.pop_front())
+      sent_size -= std::ssize(chunks.front().view);
+    if (!chunks.empty()) chunks.front().view.remove_prefix(sent_size);
+    if (!chunks.empty() || payload.size() > 0) continue;
+    output_memory_.force_size(output_memory_.size() - storage_bytes);
+    output_.pop_front();
   }
-  watch_->set_interest(true, !output_.empty());
+  update_interest();
 }
 
 }  // namespace tgfs

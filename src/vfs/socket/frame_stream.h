@@ -1,13 +1,15 @@
-// The server's end of one client connection: requests in, replies out, without blocking.
+// The server's end of one client connection: requests in, responses out, without blocking.
 #pragma once
 
 #include <deque>
-
+#include <map>
 #include <optional>
 #include <span>
+
 #include "base/common/chunked_content.h"
 #include "base/common/file_descriptor.h"
 #include "base/common/memory_budget.h"
+#include "runtime/client_protocol/frame.h"
 #include "runtime/transport/event_loop.h"
 
 namespace tgfs {
@@ -15,61 +17,80 @@ namespace tgfs {
 // What the streams of one server share.
 struct RequestAdmission {
   std::shared_ptr<MemoryBudget> budget;
-  uint64_t large_request_bytes = 0;  // Of those that have been admitted and have no reply.
+  uint64_t large_request_bytes = 0;  // Of those that have been admitted and have no response.
+};
+
+// One call of a client, with its times on this process's clock.
+struct ClientCall {
+  client_protocol::CallId id = client_protocol::kNoCall;
+  TimePoint start_time;
+  Duration timeout{};
+
+  Duration get_wait_duration() const { return Clock::now() - start_time; }
 };
 
 class FrameStream {
  public:
-  // `on_request` gets a request's body, or the error of the budget that refused it, and must not destroy the
-  // stream. `on_closed` must destroy it. A client that sends a request before it has the previous reply is
-  // disconnected. `get_max_wait` gets the start of a large request's body, and returns how long it may wait
-  // in the socket. `on_canceled` runs if the client cancels a request that has started.
+  // `on_request` gets a request's body, or the error of the budget or deadline that refused it, and must not
+  // destroy the stream. `on_closed` must destroy it.
   FrameStream(EventLoop& loop, FileDescriptor socket, std::shared_ptr<RequestAdmission> admission,
-              std::function<void(Result<std::string_view>)> on_request,
-              std::function<Duration(std::string_view)> get_max_wait, std::function<void()> on_canceled,
+              std::function<void(const ClientCall&, Result<std::string_view>)> on_request,
               std::function<void()> on_closed);
   FrameStream(const FrameStream&) = delete;
   FrameStream& operator=(const FrameStream&) = delete;
-  ~FrameStream() { end_request(); }
+  ~FrameStream();
 
-  // Sends the reply to the pending request: the output of `encode_frame`, then the payload, which is not
-  // copied.
-  void send_reply(std::string frame, const ChunkedContent& payload = {});
-  // Returns how long the pending request waited in the socket.
-  Duration get_wait_duration() const { return wait_duration_; }
+  // Without `has_same_clock`, the fastest request so far gives the offset of the client's clock. The requests
+  // of a mount belong to many programs, so none of them waits in the socket for memory.
+  void configure_client(bool has_same_clock, bool is_mount);
+  // `frame` is the output of `encode_frame`. The payload follows it, and is not copied.
+  void send_response(client_protocol::CallId id, std::string frame, const ChunkedContent& payload = {});
+  // Restarts the client's timeout of `call` periodically, until its response.
+  void report_progress(const ClientCall& call);
+  // Runs no further request. The client closes the connection when it has the cause.
+  void ignore_requests() { is_ignoring_requests_ = true; }
   // Returns the process that sent the latest request, or 0 if it is unknown.
   pid_t get_sender_pid() const { return sender_pid_; }
 
  private:
-  ssize_t receive_bytes(std::span<char> buffer);
-  // Both return false if the connection has ended.
-  bool receive_input();
-  bool deliver_request();
-  // Returns false if the request whose header has arrived must wait in the socket.
-  bool admit_request();
-  void end_request();
-  void render_payload();
-  void flush_output();
+  struct Response {
+    std::deque<Bytes> chunks;
+    ChunkedContent payload;  // The part that is not yet in `chunks`. Empty if those are.
+    uint64_t storage_bytes = 0;
+  };
 
+  void handle_input();
+  ssize_t receive_bytes(std::span<char> buffer);
+  // Returns false if the connection has ended.
+  bool receive_input();
+  ClientCall make_call(const client_protocol::RequestHeader& header);
+  // Returns false if the request must wait in the socket.
+  bool admit_request(const client_protocol::RequestHeader& header);
+  void deliver_request(const client_protocol::RequestHeader& header);
+  void queue_frame(std::string frame, const ChunkedContent& payload);
+  void flush_output();
+  void update_interest();
+
+  EventLoop& loop_;
   FileDescriptor socket_;
   std::unique_ptr<DescriptorWatch> watch_;
-  std::function<void(Result<std::string_view>)> on_request_;
-  std::function<Duration(std::string_view)> get_max_wait_;
-  std::function<void()> on_canceled_;
+  std::function<void(const ClientCall&, Result<std::string_view>)> on_request_;
+  std::function<void()> on_closed_;
   std::shared_ptr<RequestAdmission> admission_;
-  MemoryReservation memory_;  // Counts the request until it is delivered, and then the frame of its reply.
-  std::optional<Status>
-      admission_status_;  // Of the request in `input_`. The body of a refused one is discarded.
-  uint64_t discarded_size_ = 0;
-  uint64_t large_request_size_ = 0;
-  std::optional<TimePoint> wait_start_;
-  Duration wait_duration_{};
+  MemoryReservation input_memory_;
+  MemoryReservation output_memory_;
+  std::optional<Status> admission_status_;  // Of the first request. The body of a refused one is discarded.
+  std::map<client_protocol::CallId, uint64_t> large_request_sizes_;
+  std::map<client_protocol::CallId, std::unique_ptr<Timer>> progress_timers_;
   std::unique_ptr<Timer> retry_timer_;
   std::string input_;
-  std::deque<Bytes> output_;
-  ChunkedContent payload_;  // The part that is not yet in `output_`. Empty if that is.
+  std::deque<Response> output_;
+  std::optional<Duration> clock_offset_;  // This process's clock minus the client's.
   pid_t sender_pid_ = 0;
-  bool is_request_pending_ = false;
+  bool has_same_clock_ = false;
+  bool is_mount_ = false;
+  bool is_waiting_for_memory_ = false;
+  bool is_ignoring_requests_ = false;
 };
 
 }  // namespace tgfs

@@ -2,7 +2,6 @@
 # A call was canceled on a paused front end, which continues 1.5 s into the next read. That read has a slow member and
 # timeout=2s, and returns by its deadline. The case allows 500 ms more for scheduling. With trigger=0 the front end continues
 # at once.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 echo '{"node_count": 1, "jobs": [{"name": "job", "rank_count": 2, "placement": "block", "stacks": [{"ranks": "0-1", "frames": ["main"]}],
@@ -22,4 +21,4 @@ with contextlib.suppress(TimeoutError): group.read()
 print(round((time.monotonic() - start_time) * 1000))
 END
 expect_status 0
-check_known_issue expect_at_most 'duration in ms of a read with timeout=2s' 2500 "$output"
+expect_at_most 'duration in ms of a read with timeout=2s' 2500 "$output"

@@ -2,7 +2,6 @@
 # The front end does not answer, and the client cannot see it stopped: here from another PID namespace. A library read with
 # timeout=1s returns by its deadline. The case allows 1 s more for scheduling. With trigger=0 they share the namespace.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_session --simulate 1
@@ -20,4 +19,4 @@ with contextlib.suppress(TimeoutError): group.read()
 print(round((time.monotonic() - start_time) * 1000))
 END
 expect_status 0
-check_known_issue expect_at_most 'duration in ms of a read with timeout=1s' 2000 "$output"
+expect_at_most 'duration in ms of a read with timeout=1s' 2000 "$output"

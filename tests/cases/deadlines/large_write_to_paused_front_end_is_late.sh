@@ -1,7 +1,6 @@
 #!/bin/bash
 # The front end is paused. A library write of 500 KiB with timeout=1s returns by its deadline. The case allows 1 s more for
 # scheduling. With trigger=0 the write has 1 KiB.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir export
@@ -16,4 +15,4 @@ with contextlib.suppress(TimeoutError): file.write(bytes(int(sys.argv[1]) << 10)
 print(round((time.monotonic() - start_time) * 1000))
 END
 expect_status 0
-check_known_issue expect_at_most 'duration in ms of a write with timeout=1s' 2000 "$output"
+expect_at_most 'duration in ms of a write with timeout=1s' 2000 "$output"

@@ -2,7 +2,6 @@
 # The front end is paused. A read on the mount with timeout=1s is still blocked after 20 s. It must return a result or
 # an error by its deadline.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_mounted_session --simulate 2
@@ -12,4 +11,4 @@ if ((trigger)); then kill -STOP "$front_end_pid"; fi
 has_returned=yes
 poll_until 20 test -e has_returned || has_returned=no
 kill -CONT "$front_end_pid"
-check_known_issue expect_equal 'the call with timeout=1s returned within 20 s' yes $has_returned
+expect_equal 'the call with timeout=1s returned within 20 s' yes $has_returned

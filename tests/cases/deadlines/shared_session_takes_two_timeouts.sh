@@ -1,7 +1,6 @@
 #!/bin/bash
 # Two threads share a session, and each reads a slow rank with timeout=2s. Both return by their deadline. The case allows 500
 # ms more for scheduling. With trigger=0 each has its own session.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 echo '{"node_count": 1, "jobs": [{"name": "job", "rank_count": 2, "placement": "block", "stacks": [{"ranks": "0-1", "frames": ["main"]}],
@@ -17,4 +16,4 @@ with concurrent.futures.ThreadPoolExecutor() as executor:
 print(round((time.monotonic() - start_time) * 1000))
 END
 expect_status 0
-check_known_issue expect_at_most 'duration in ms of two concurrent reads with timeout=2s' 2500 "$output"
+expect_at_most 'duration in ms of two concurrent reads with timeout=2s' 2500 "$output"

@@ -1,7 +1,6 @@
 #!/bin/bash
 # The front end dies during a library write. The call gives a report that names its members. With trigger=0 the front end
 # survives.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_session --simulate 1
@@ -18,4 +17,4 @@ except OSError as error:
     print(error.strerror)
 END
 expect_status 0
-check_known_issue expect_output '(ok|unknown).{1,20}[^@]0-3'
+expect_output '(ok|unknown).{1,20}[^@]0-3'

@@ -106,7 +106,7 @@ def test_hung_mount_does_not_block_a_node_server(start_cluster):
     server = start_cluster(generate_workload(1, 1))
     cluster = start_cluster(generate_workload(2, 4), "--export", f"remote={server.mount}/jobs/sim/0")
     remote_file = cluster.open_group("nodes/@all:format=json:timeout=1s/files/remote/cmdline")
-    server.pause_daemons(*server.get_daemons("front_end"))
+    server.pause_mount()
     try:
         assert remote_file.read_json()["members"]["timed_out"] == "sim[0-1]"
         assert cluster.run("ls", "nodes/@all:timeout=300ms/files/remote", check=False).returncode != 0
@@ -167,7 +167,7 @@ def test_single_file_of_a_view_is_refused_in_time_while_nodes_hang(start_cluster
     options = ("--export", f"data={directories.template}", "--views", tmp_path / "views.toml")
     cluster = start_cluster(generate_workload(3, 1), *options)
     late_pause = threading.Timer(4, cluster.pause_daemons, [cluster.get_topology()["sim2"]])
-    server.pause_daemons(*server.get_daemons("front_end"))
+    server.pause_mount()
     try:
         start = time.monotonic()
         late_pause.start()

@@ -137,6 +137,20 @@ class Session:
             os.kill(daemon.pid, signal.SIGSTOP)
             self._paused_pids[daemon.name] = daemon.pid
 
+    def find_mount_pid(self) -> int:
+        """Return the process that serves `mount`."""
+        arguments = {"--role=mount", f"--mount={self.mount}"}
+        for process in psutil.process_iter():
+            with contextlib.suppress(psutil.Error):
+                if arguments <= set(process.cmdline()):
+                    return process.pid
+        raise LookupError(f"no process serves {self.mount}")
+
+    def pause_mount(self) -> None:
+        """Make every call on `mount` block until `resume_daemons`."""
+        self._paused_pids["mount"] = self.find_mount_pid()
+        os.kill(self._paused_pids["mount"], signal.SIGSTOP)
+
     def resume_daemons(self, *targets: str | Daemon) -> None:
         """Resume `targets`, or else every paused daemon."""
         for target in targets or tuple(self._paused_pids):

@@ -146,26 +146,6 @@ TEST_F(FileSystemTest, CanceledWriteSendsNoFurtherPart) {
   EXPECT_EQ(outcome.error().code, ECANCELED);
 }
 
-TEST_F(FileSystemTest, SingleFileDoesNotRepeatAWriteWithUnknownOutcome) {
-  service_.member_error = Error{ETIMEDOUT, "no reply"};
-  const OpenFilePointer file = open_file("jobs/sim/0/ctl", O_WRONLY);
-  EXPECT_EQ(write_file(file, "signal USR1"), ETIMEDOUT);
-  EXPECT_EQ(write_file(file, "signal USR1"), ETIMEDOUT);
-  EXPECT_EQ(service_.writes.size(), 1);
-}
-
-TEST_F(FileSystemTest, OnlyItsOwnReadUnblocksADescriptorAfterAPartialWrite) {
-  service_.undecided.missing_nodes = {1, "sim2"};
-  const OpenFilePointer file = open_file("jobs/sim/@all/ctl", O_RDWR);
-  EXPECT_EQ(write_file(file, "step"), EIO);
-  open_file("results/last")->read(0, 100, [](const auto&) {});
-  EXPECT_EQ(write_file(file, "step"), EIO);
-  EXPECT_EQ(service_.writes.size(), 1);
-  file->read(0, 100, [](const auto&) {});
-  write_file(file, "step");
-  EXPECT_EQ(service_.writes.size(), 2);
-}
-
 TEST_F(FileSystemTest, OldResultsAreDroppedBeforeTheyExhaustTheBudget) {
   const OpenFilePointer file = open_file("jobs/sim/@all/ctl", O_WRONLY);
   for (size_t index = 0; index < 2000; ++index) write_file(file, "stop");

@@ -1,0 +1,261 @@
+#include "runtime/client_protocol/channel.h"
+
+#include <sys/socket.h>
+
+#include "base/selectors/path.h"
+#include "runtime/client_protocol/unix_socket.h"
+
+namespace tgfs::client_protocol {
+namespace {
+
+constexpr size_t kBufferBytes = 16 << 10;
+// `advance` returns after this much input, so that a large response delays no deadline.
+constexpr size_t kMaxBytesPerTurn = 4 << 20;
+// A call that has lost its front end this often may be the cause, and is not repeated.
+constexpr int kMaxLossCount = 3;
+constexpr int kMaxSilentConnectionCount = 8;
+
+}  // namespace
+
+Duration get_path_timeout(std::string_view text) {
+  if (text.find("timeout") == std::string_view::npos) return GroupOptions().timeout;
+  return parse_path(text.substr(0, text.find_last_not_of(" \r\n") + 1)).value_or(Path{}).options.timeout;
+}
+
+Channel::Channel(FileDescriptor stream, Connector reconnect, bool is_mount)
+    : stream_(std::move(stream)), reconnect_(std::move(reconnect)), is_mount_(is_mount) {
+  send_hello();
+}
+
+void Channel::set_observers(std::function<void()> on_closing, std::function<void()> on_change) {
+  on_closing_ = std::move(on_closing);
+  on_change_ = std::move(on_change);
+}
+
+void Channel::send_hello() {
+  hello_id_ = ++last_id_;
+  const RequestHeader header{.call = hello_id_, .start_time = Clock::now(), .timeout = kNoTimeout};
+  const Request hello = HelloRequest{get_clock_id(), lineage_id_, is_mount_};
+  output_.push_back({std::make_shared<const std::string>(encode_frame(header, hello))});
+}
+
+void Channel::add_call(const Request& request, CallOptions options, Completion<std::string_view> on_done) {
+  if (close_cause_) {
+    // The front end's refusal of a connection can precede its first call.
+    const bool is_refusal = !lineage_id_ && close_cause_->code != ECONNRESET;
+    return on_done(is_refusal ? tl::unexpected(*close_cause_)
+                              : make_error(ENOTCONN, "the connection to the front end is closed"));
+  }
+  const RequestHeader header{.call = ++last_id_, .start_time = Clock::now(), .timeout = options.timeout};
+  auto frame = std::make_shared<const std::string>(encode_frame(header, request));
+  if (frame->size() > kMaxRequestBytes) {
+    return on_done(
+        make_error(EFBIG, "a request takes at most {} bytes, got {}", kMaxRequestBytes, frame->size()));
+  }
+  output_.push_back({frame, header.call});
+  calls_[header.call] = {std::move(frame), std::move(options), std::move(on_done)};
+  set_expiry(header.call, header.start_time + header.timeout + kDeadlineTolerance);
+  flush_output();
+  on_change_();
+}
+
+void Channel::post_request(const Request& request) {
+  if (close_cause_) return;
+  output_.push_back({std::make_shared<const std::string>(encode_frame(RequestHeader{}, request))});
+  flush_output();
+  on_change_();
+}
+
+uint64_t Channel::add_resource(std::function<std::optional<Request>()> make_request) {
+  const uint64_t id = ++last_id_ << 22 | static_cast<uint64_t>(::getpid());
+  resources_[id] = std::move(make_request);
+  return id;
+}
+
+void Channel::set_expiry(CallId id, TimePoint expiry) {
+  expiries_.erase({std::exchange(calls_.at(id).expiry, expiry), id});
+  expiries_.emplace(expiry, id);
+}
+
+void Channel::finish_call(CallId id, Result<std::string_view> body) {
+  const auto entry = calls_.extract(id);
+  if (entry.empty()) return;
+  expiries_.erase({entry.mapped().expiry, id});
+  if (input_.payload && input_.header.call == id)
+    input_.payload = std::span<char>(static_cast<char*>(nullptr), input_.payload->size());
+  entry.mapped().on_done(std::move(body));
+}
+
+void Channel::abandon_call(CallId id, Error cause) {
+  const auto found = calls_.find(id);
+  if (found == calls_.end()) return;
+  const Call& call = found->second;
+  // The rest of a frame must follow its start. The front end then refuses it, because its deadline has
+  // passed.
+  std::erase_if(output_, [id](const Output& output) { return output.call == id && output.sent_size == 0; });
+  const bool is_started = !output_.empty() && output_.front().call == id;
+  if (call.options.on_unknown_outcome && (call.is_sent || is_started)) {
+    cause.message += "; the outcome is unknown";
+    call.options.on_unknown_outcome();
+  }
+  finish_call(id, tl::unexpected(std::move(cause)));
+}
+
+// After an error, the stream is readable, and `advance` finds its end.
+void Channel::flush_output() {
+  while (!output_.empty() && !close_cause_) {
+    Output& output = output_.front();
+    const std::string_view bytes = std::string_view(*output.frame).substr(output.sent_size);
+    const ssize_t size = ::send(stream_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    if (size < 0) return;
+    if ((output.sent_size += size) < output.frame->size()) continue;
+    if (const auto found = calls_.find(output.call); found != calls_.end()) found->second.is_sent = true;
+    output_.pop_front();
+  }
+}
+
+void Channel::advance() {
+  // A response that has arrived counts, even if this process was stopped beyond the deadline.
+  const TimePoint now = Clock::now();
+  const CallId receiving_call = input_.payload ? input_.header.call : kNoCall;
+  const size_t missing_size = input_.payload ? input_.payload->size() : 0;
+  if (!close_cause_ && !receive_input()) replace_stream();
+  flush_output();
+  // So does one that is still arriving: the front end has met the deadline, and only the transfer remains.
+  if (input_.payload && calls_.contains(input_.header.call) &&
+      (input_.header.call != receiving_call || input_.payload->size() != missing_size))
+    set_expiry(input_.header.call,
+               std::max(calls_.at(input_.header.call).expiry, Clock::now() + kDeadlineTolerance));
+  while (get_wakeup() <= now) {
+    const CallId id = expiries_.begin()->second;
+    abandon_call(id, {ETIMEDOUT, fmt::format("the front end did not answer within the timeout of {}",
+                                             format_duration(calls_.at(id).options.timeout))});
+  }
+}
+
+// Small responses take one system call together, and a large payload goes straight to its destination.
+ssize_t Channel::receive_bytes(std::span<char> destination) {
+  if (buffer_offset_ == buffer_.size()) {
+    if (destination.data() != nullptr && destination.size() >= kBufferBytes)
+      return ::recv(stream_.get(), destination.data(), destination.size(), 0);
+    std::array<char, kBufferBytes> bytes;
+    const ssize_t size = ::recv(stream_.get(), bytes.data(), bytes.size(), 0);
+    if (size <= 0) return size;
+    buffer_.assign(bytes.data(), size);
+    buffer_offset_ = 0;
+  }
+  const size_t size = std::min(destination.size(), buffer_.size() - buffer_offset_);
+  if (destination.data() != nullptr) buffer_.copy(destination.data(), size, buffer_offset_);
+  buffer_offset_ += size;
+  return static_cast<ssize_t>(size);
+}
+
+bool Channel::receive_input() {
+  constexpr size_t kHeaderBytes = sizeof(ResponseHeader);
+  for (size_t turn_size = 0;
+       !close_cause_ && (turn_size < kMaxBytesPerTurn || buffer_offset_ < buffer_.size());) {
+    const std::span header(reinterpret_cast<char*>(&input_.header), kHeaderBytes);
+    const std::span<char> destination =
+        input_.payload ? *input_.payload
+        : input_.received_size < kHeaderBytes
+            ? header.subspan(input_.received_size)
+            : std::span(input_.body).subspan(input_.received_size - kHeaderBytes);
+    const ssize_t size = receive_bytes(destination);
+    if (size <= 0) return size < 0 && errno == EAGAIN;
+    turn_size += size;
+    if (input_.payload) {
+      char* const data = destination.data();
+      input_.payload = std::span(data != nullptr ? data + size : data, destination.size() - size);
+    } else {
+      input_.received_size += size;
+      if (const uint64_t version = read_version({header.data(), input_.received_size}); version != kVersion) {
+        close(
+            {EPROTONOSUPPORT, fmt::format("the front end has client protocol version {} and this client has "
+                                          "{}; use one release of tgfs for both",
+                                          version, kVersion)});
+        break;
+      }
+      if (input_.received_size == kHeaderBytes) input_.body.resize(input_.header.body_size);
+      if (input_.received_size == kHeaderBytes + input_.body.size()) start_payload();
+    }
+    if (input_.payload && input_.payload->empty()) deliver_response();
+  }
+  return true;
+}
+
+void Channel::start_payload() {
+  const auto [version, body_size, payload_size, id] = input_.header;
+  input_.payload = std::span<char>(static_cast<char*>(nullptr), payload_size);
+  const auto found = calls_.find(id);
+  if (found == calls_.end() || body_size == 0 || !found->second.options.allocate_payload) return;
+  try {
+    const std::span<char> memory = found->second.options.allocate_payload(payload_size);
+    if (memory.size() != payload_size)
+      return finish_call(id, make_error(EBADMSG, "unexpected payload of {} bytes", payload_size));
+    input_.payload = memory;
+  } catch (const std::bad_alloc&) {
+    abandon_call(id, {ENOMEM, fmt::format("out of memory for a response of {} bytes", payload_size)});
+  }
+}
+
+void Channel::deliver_response() {
+  const Input input = std::exchange(input_, {});
+  const CallId id = input.header.call;
+  silent_connection_count_ = 0;
+  if (id == kNoCall || id == hello_id_) {
+    const auto reply = decode_value<ReplyBody<HelloRequest::Reply>>(input.body);
+    if (!reply || reply->index() == 0) return close(reply ? std::get<Error>(*reply) : reply.error());
+    lineage_id_ = std::get<1>(*reply);
+  } else if (id == kBarrierCall) {
+    on_barrier_();
+    post_request(decode_value<BarrierRequest>(input.body).value_or(BarrierRequest{}));
+  } else if (!input.body.empty()) {
+    finish_call(id, input.body);
+  } else if (calls_.contains(id)) {
+    set_expiry(id, Clock::now() + calls_.at(id).options.timeout + kDeadlineTolerance);
+  }
+}
+
+// Invariant: a request with effects is sent again only if no front end can have received all of it.
+void Channel::replace_stream() {
+  const Error cause{ECONNRESET, "the front end closed the connection"};
+  if (!reconnect_ || ++silent_connection_count_ > kMaxSilentConnectionCount) return close(cause);
+  Result<FileDescriptor> stream = reconnect_();
+  if (!stream) return close(cause);
+  on_closing_();
+  stream_ = std::move(*stream);
+  input_ = {};
+  buffer_.clear();
+  buffer_offset_ = 0;
+  output_.clear();
+  send_hello();
+  for (const auto& [id, make_request] : resources_) {
+    if (const std::optional<Request> request = make_request())
+      output_.push_back({std::make_shared<const std::string>(encode_frame(RequestHeader{}, *request))});
+  }
+  std::vector<CallId> lost_calls;
+  for (auto& [id, call] : calls_) {
+    if (call.is_sent && (call.options.on_unknown_outcome ||
+                         (++call.loss_count >= kMaxLossCount && call.options.timeout != kNoTimeout))) {
+      lost_calls.push_back(id);
+    } else {
+      call.is_sent = false;
+      output_.push_back({call.frame, id});
+    }
+  }
+  for (const CallId id : lost_calls) abandon_call(id, cause);
+}
+
+void Channel::close(const Error& cause) {
+  if (close_cause_) return;
+  close_cause_ = cause;
+  on_closing_();
+  output_.clear();
+  while (!calls_.empty()) {
+    // A front end that refuses a connection runs none of its requests.
+    if (cause.code != ECONNRESET && !lineage_id_) calls_.begin()->second.is_sent = false;
+    abandon_call(calls_.begin()->first, cause);
+  }
+}
+
+}  // namespace tgfs::client_protocol

@@ -1,0 +1,183 @@
+#include "runtime/client_protocol/remote_file.h"
+
+#include <algorithm>
+
+namespace tgfs::client_protocol {
+namespace {
+
+bool is_select_path(std::string_view path) {
+  return path.substr(path.starts_with('/') ? 1 : 0).starts_with("groups/") && path.ends_with("/select");
+}
+
+}  // namespace
+
+RemoteFile::RemoteFile(Channel& channel, std::string_view path, int flags, bool is_on_mount)
+    : channel_(channel),
+      path_(path),
+      flags_(flags),
+      is_on_mount_(is_on_mount),
+      is_select_file_(is_select_path(path)),
+      id_(channel.add_resource([this] { return make_restore_request(); })),
+      timeout_(get_path_timeout(path)),
+      has_deferred_work_(!is_select_file_ && !path.ends_with("/ctl") && (flags & O_ACCMODE) != O_RDONLY &&
+                         (flags & (O_TRUNC | O_CREAT)) != 0) {}
+
+void RemoteFile::open(Channel& channel, std::string_view path, int flags,
+                      const std::optional<MountCaller>& caller, Completion<Pointer> on_done) {
+  const auto file = std::make_shared<RemoteFile>(channel, path, flags, caller.has_value());
+  // As GroupOptions::add_lookup_duration.
+  const Duration timeout =
+      file->timeout_ - std::min(caller ? caller->lookup_duration : Duration(), file->timeout_ * 2 / 3);
+  channel.start_call(OpenRequest{file->id_, path, flags, caller}, {timeout},
+                     [file, deadline = Clock::now() + timeout,
+                      on_done = std::move(on_done)](Result<OpenRequest::Reply> reply) {
+                       if (!reply) return on_done(forward_error(reply));
+                       file->open_timeout_ = std::max(deadline - Clock::now(), Duration());
+                       file->traits_ = reply->traits;
+                       file->opened_ = std::move(*reply);
+                       on_done(file);
+                     });
+}
+
+std::optional<Request> RemoteFile::make_restore_request() const {
+  if (!opened_) return std::nullopt;
+  return RestoreRequest{id_,           path_,    flags_, opened_->client_id, opened_->checkpoint,
+                        traits_.state, has_read_};
+}
+
+void RemoteFile::read(uint64_t offset, uint64_t size, PayloadAllocator allocate, Completion<size_t> on_done) {
+  if (report_cursor_ && size > 0) {
+    const std::string_view part = read_report(offset, size);
+    std::ranges::copy(part, allocate(part.size()).begin());
+    return on_done(part.size());
+  }
+  const auto received_size = std::make_shared<size_t>(0);
+  channel_.start_call(
+      ReadRequest{id_, offset, size},
+      {timeout_, [received_size, allocate = std::move(allocate)](
+                     size_t payload_size) { return allocate(*received_size = payload_size); }},
+      [this, self = shared_from_this(), received_size,
+       on_done = std::move(on_done)](const Result<ReadRequest::Reply>& reply) {
+        if (!reply) return on_done(forward_error(reply));
+        has_read_ = true;
+        is_complete_ = reply->is_complete;
+        read_failure_ = reply->failure;
+        on_done(*received_size);
+      });
+}
+
+std::string_view RemoteFile::read_report(uint64_t offset, uint64_t size) {
+  write_refusal_.reset();
+  // A shell's `read` takes a block from the mount, and seeks back to the end of its line.
+  const uint64_t last_end = last_report_range_.offset + last_report_range_.length;
+  if (is_on_mount_ && *report_cursor_ > 0 && offset > last_report_range_.offset && offset < last_end)
+    *report_cursor_ -= last_end - offset;
+  const std::string_view part = std::string_view(report_).substr(*report_cursor_, size);
+  last_report_range_ = {offset, part.size()};
+  *report_cursor_ += part.size();
+  if (part.empty()) report_cursor_.reset();
+  return part;
+}
+
+// Invariant: only a read of this descriptor ends the refusal. Buffered I/O libraries resend a failed write,
+// also at the close, and any client can read `results/` in between.
+void RemoteFile::set_report(std::string report, std::string_view name, const std::optional<Error>& failure) {
+  report_ = std::move(report);
+  report_cursor_ = 0;
+  if (!failure) return;
+  write_refusal_ = {
+      failure->code,
+      fmt::format("write refused after a failed write (results/{}), until this descriptor reads the report",
+                  name)};
+}
+
+void RemoteFile::apply_change(ChangeRequest request, Completion<uint64_t> on_done) {
+  const ChangeKind kind = request.kind;
+  const bool has_effect = kind != ChangeKind::kQuerySize && kind != ChangeKind::kRecordRefusedChmod;
+  if (permanent_refusal_ && has_effect) return on_done(tl::unexpected(*permanent_refusal_));
+  if (kind == ChangeKind::kWrite) {
+    if (write_refusal_) return on_done(tl::unexpected(*write_refusal_));
+    has_changed_ = is_complete_ = true;
+    has_deferred_work_ = is_select_file_ && request.data.find('\n') == std::string_view::npos;
+    if (is_select_file_) timeout_ = get_path_timeout(request.data);
+  }
+  struct Response {
+    std::string report;
+    bool is_unknown = false;
+  };
+  const auto response = std::make_shared<Response>();
+  CallOptions options{kind == ChangeKind::kApplyOpenFlags ? open_timeout_ : timeout_,
+                      [response](size_t size) {
+                        response->report.resize(size);
+                        return std::span(response->report);
+                      }};
+  // No caller waits for the last close of a mount's file.
+  if (kind == ChangeKind::kFinish && is_on_mount_) options.timeout = kNoTimeout;
+  if (has_effect) options.on_unknown_outcome = [response] { response->is_unknown = true; };
+  request.file = id_;
+  ++pending_change_count_;
+  channel_.start_call(request, std::move(options),
+                      [this, self = shared_from_this(), kind, response,
+                       on_done = std::move(on_done)](Result<ChangeRequest::Reply> reply) {
+                        --pending_change_count_;
+                        if (kind == ChangeKind::kWrite) has_refused_write_ = !reply;
+                        if (response->is_unknown)
+                          return on_done(tl::unexpected(record_unknown_outcome(reply.error())));
+                        if (!reply) {
+                          // Invariant: no member commits a content with a gap. See MountWriter.
+                          if (traits_.has_mount_writer && kind != ChangeKind::kQuerySize)
+                            permanent_refusal_ = reply.error();
+                          return on_done(forward_error(reply));
+                        }
+                        traits_ = std::move(reply->traits);
+                        if (kind == ChangeKind::kWrite) is_complete_ = reply->is_complete;
+                        if (reply->report_number)
+                          set_report(std::move(response->report), std::to_string(*reply->report_number),
+                                     reply->error);
+                        on_done(reply->error ? Result<uint64_t>(tl::unexpected(*reply->error)) : reply->size);
+                      });
+}
+
+Error RemoteFile::record_unknown_outcome(Error cause) {
+  const std::string& report = opened_->unknown_report;
+  if (!report.empty()) {
+    cause.message += " for every member";
+    if (cause.code != ETIMEDOUT) cause.code = EIO;
+  }
+  is_complete_ = false;
+  has_refused_write_ = true;
+  channel_.start_call(AbandonChangeRequest{id_, opened_->client_id, report}, {kNoTimeout},
+                      [](const Result<EmptyReply>& /*reply*/) {});
+  if (!report.empty() && !traits_.is_single_real_file && !traits_.has_mount_writer)
+    set_report(report, "last", cause);
+  if (!traits_.has_repeatable_writes) {
+    permanent_refusal_ = {is_on_mount_ ? EIO : ENOTCONN,
+                          "the outcome of an earlier write of this file is unknown; open the file again"};
+  }
+  return cause;
+}
+
+bool RemoteFile::needs_finish() const {
+  if (permanent_refusal_ || (flags_ & O_ACCMODE) == O_RDONLY) return false;
+  return is_on_mount_ ? !traits_.has_repeatable_writes : has_deferred_work_ && !has_refused_write_;
+}
+
+void RemoteFile::close(Completion<void> on_done) {
+  if (!needs_finish()) {
+    discard();
+    return on_done({});
+  }
+  apply_change({.kind = ChangeKind::kFinish},
+               [this, self = shared_from_this(), on_done = std::move(on_done)](const Result<uint64_t>& size) {
+                 discard();
+                 on_done(size ? Status() : forward_error(size));
+               });
+}
+
+void RemoteFile::discard() {
+  if (std::exchange(is_closed_, true)) return;
+  channel_.remove_resource(id_);
+  channel_.post_request(DiscardRequest{id_});
+}
+
+}  // namespace tgfs::client_protocol

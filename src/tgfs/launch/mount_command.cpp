@@ -1,0 +1,49 @@
+// `tgfs mount`: mounts the namespace of a running session.
+#include "client/admin_client.h"
+#include "runtime/session/dead_mount.h"
+#include "tgfs/launch/cluster_options.h"
+#include "tgfs/launch/commands.h"
+#include "tgfs/launch/daemon_start.h"
+#include "tgfs/launch/health.h"
+#include "tgfs/launch/session_processes.h"
+
+namespace tgfs {
+namespace {
+
+constexpr uint64_t kMaxSmallNodeCount = 64;
+
+Result<ExitStatus> run_mount(const CommandContext& context, const std::string& mount_point) {
+  const Result<Counters> counters =
+      AdminClient::connect(context.session_directory).and_then([](AdminClient client) {
+        return client.get_counters();
+      });
+  if (!counters) return forward_error(counters);
+  const Result<SessionDirectory> session = SessionDirectory::open(context.session_directory);
+  if (!session) return forward_error(session);
+  const Result<std::string> directory =
+      remove_dead_mount(mount_point).and_then([&] { return resolve_directory("DIR", mount_point); });
+  if (!directory) return forward_error(directory);
+  const DaemonOptions options{
+      .mode = DaemonMode::kMount,
+      .should_detach = true,
+      .is_local_session = get_health_counts(*counters, Role::kNode).get_total() <= kMaxSmallNodeCount,
+      .session_directory = session->get_path(),
+      .mount_point = *directory};
+  return start_daemon(get_session_tag(*session), options).map([](const std::string& /*path*/) {
+    return ExitStatus::kComplete;
+  });
+}
+
+}  // namespace
+
+void add_mount_command(CommandLine& command_line) {
+  auto mount_point = std::make_shared<std::string>();
+  command_line
+      .add_command("mount",
+                   "Mounts the namespace of a running session, until `tgfs down` or `fusermount3 -u`.",
+                   [mount_point](const CommandContext& context) { return run_mount(context, *mount_point); })
+      .add_option("DIR", *mount_point, "An existing directory.")
+      ->required();
+}
+
+}  // namespace tgfs

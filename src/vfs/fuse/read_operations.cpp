@@ -1,0 +1,144 @@
+// Reads and polls of files.
+#include <poll.h>
+
+#include "vfs/fuse/cache_guard.h"
+#include "vfs/fuse/request.h"
+#include "vfs/namespace/generated_file.h"
+
+namespace tgfs::fuse {
+namespace {
+
+// Generated content is fetched in windows of this size, so that most results take one round trip.
+constexpr uint64_t kWindowBytes = uint64_t{8} << 20;
+
+// Calls `on_done` with the bytes that `file` returns.
+void fetch_bytes(RemoteFile& file, uint64_t offset, uint64_t size, Callback<Bytes> on_done) {
+  const auto buffer = std::make_shared<std::unique_ptr<char[]>>();
+  const auto allocate = [buffer](size_t payload_size) {
+    *buffer = std::make_unique_for_overwrite<char[]>(payload_size);
+    return std::span(buffer->get(), payload_size);
+  };
+  file.read(offset, size, allocate,
+            [buffer, on_done = std::move(on_done)](const Result<size_t>& received_size) {
+              on_done(received_size.map([&](size_t byte_count) {
+                return Bytes{{buffer->get(), byte_count}, buffer};
+              }));
+            });
+}
+
+void reply_bytes(fuse_req_t request, FileHandle& handle, std::string_view bytes) {
+  handle.is_content_lost = false;
+  // Partial content ends with its cause instead of an end of file.
+  const std::optional<Error>& failure = handle.file->get_read_failure();
+  handle.has_reported_failure = failure && bytes.empty();
+  if (failure && handle.has_reported_failure) return reply_status(request, tl::unexpected(*failure));
+  fuse_reply_buf(request, bytes.data(), bytes.size());
+}
+
+// Returns false if the window does not decide the reply. The kernel takes a short read for the end.
+bool reply_from_window(fuse_req_t request, FileHandle& handle, size_t size, uint64_t offset) {
+  if (!handle.window || offset < handle.window->offset) return false;
+  const std::string_view bytes = handle.window->bytes.view;
+  const uint64_t start = offset - handle.window->offset;
+  if (start + size > bytes.size() && !handle.window->is_last) return false;
+  reply_bytes(request, handle, bytes.substr(std::min<uint64_t>(start, bytes.size()), size));
+  if (start >= bytes.size()) handle.window = {{}, handle.window->offset + bytes.size(), /*is_last=*/true};
+  return true;
+}
+
+void read_stream(fuse_req_t request, const FilePointer& file, size_t size, int flags) {
+  const bool should_block = (flags & O_NONBLOCK) == 0;
+  const auto reply =
+      make_callback<Result<Bytes>>(request, OnInterrupt::kContinue, [=](const Result<Bytes>& bytes) {
+        if (bytes) {
+          fuse_reply_buf(request, bytes->view.data(), bytes->view.size());
+        } else if (bytes.error().code == EAGAIN && should_block) {
+          read_stream(request, file, size, flags);  // Another reader of the descriptor was first.
+        } else {
+          reply_status(request, forward_error(bytes));
+        }
+      });
+  const auto read = [=](client_protocol::EmptyReply /*reply*/) {
+    fetch_bytes(*file, 0, size, [reply](Result<Bytes> bytes) {
+      reply(Result<Result<Bytes>>(tl::in_place, std::move(bytes)));
+    });
+  };
+  file->start_query(client_protocol::WaitRequest{.should_block = should_block},
+                    make_callback<client_protocol::EmptyReply>(request, OnInterrupt::kFail, read));
+}
+
+void read_range(fuse_req_t request, uint64_t key, size_t size, off_t offset, int flags) {
+  MountState& state = get_state(request);
+  FileHandle& handle = state.files.at(key);
+  const client_protocol::FileTraits& traits = handle.file->get_traits();
+  if (traits.is_stream) return read_stream(request, handle.file, size, flags);
+  if (traits.is_group_writer) {
+    return change_file(
+        *handle.file, {.kind = ChangeKind::kRefuseRead},
+        make_callback<void>(request, OnInterrupt::kFail, [request] { fuse_reply_err(request, ESPIPE); }));
+  }
+  const bool is_report = handle.file->has_pending_report();
+  if (!is_report && is_generated_file(handle.inode->status)) {
+    // An interrupted read still replaces the content, whose start the caller has then never seen.
+    if (offset != 0 && handle.is_content_lost) return reply_status(request, make_lost_content_error(offset));
+    handle.is_content_lost = offset == 0;
+  }
+  if (!is_report && offset != 0 && reply_from_window(request, handle, size, offset)) return;
+  handle.window.reset();
+  const std::shared_ptr<MemoryBudget>& budget = state.file_system.get_budget();
+  const Result<SharedReservation> memory = reserve_memory(budget, kWindowBytes, MemoryUse::kFileContent);
+  const bool has_window = !is_report && !traits.is_single_real_file && memory;
+  const auto reply = [&state, request, key, size, offset,
+                      memory = has_window ? *memory : nullptr](Bytes bytes) {
+    FileHandle& reader = state.files.at(key);
+    reply_bytes(request, reader, bytes.view.substr(0, size));
+    if (!memory || reader.file->has_pending_report()) return;
+    memory->force_size(bytes.view.size());
+    const bool is_last = bytes.view.size() < kWindowBytes;
+    reader.window = {attach_reservation(std::move(bytes), memory), static_cast<uint64_t>(offset), is_last};
+  };
+  fetch_bytes(*handle.file, offset, has_window ? kWindowBytes : size,
+              make_callback<Bytes>(request, OnInterrupt::kFail, reply));
+}
+
+void read_file(fuse_req_t request, fuse_ino_t /*id*/, size_t size, off_t offset, fuse_file_info* info) {
+  // Only a read into the page cache has no lock owner.
+  if (info->lock_owner != 0) return read_range(request, info->fh, size, offset, info->flags);
+  check_cache_read(request, get_state(request).files.at(info->fh).inode,
+                   std::bind_front(read_range, request, info->fh, size, offset, info->flags));
+}
+
+// Only a stream can be not ready.
+void poll_file(fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info, fuse_pollhandle* poll_handle) {
+  MountState& state = get_state(request);
+  const std::shared_ptr<fuse_pollhandle> notification(poll_handle, fuse_pollhandle_destroy);
+  const FilePointer file = state.files.at(info->fh).file;
+  if (!file->get_traits().is_stream) {
+    fuse_reply_poll(request, POLLIN | POLLRDNORM | POLLOUT | POLLWRNORM);
+    return;
+  }
+  const auto notify = [weak_state = state.weak_from_this(), key = info->fh](const auto& /*reply*/) {
+    const auto live_state = weak_state.lock();
+    if (!live_state || !live_state->files.contains(key)) return;
+    fuse_lowlevel_notify_poll(std::exchange(live_state->files.at(key).poll_notification, nullptr).get());
+  };
+  const auto reply =
+      make_callback<bool>(request, OnInterrupt::kContinue, [=, &state, key = info->fh](bool is_ready) {
+        fuse_reply_poll(request, is_ready ? POLLIN | POLLRDNORM : 0);
+        if (!is_ready && notification && !std::exchange(state.files.at(key).poll_notification, notification))
+          file->start_query(client_protocol::WaitRequest{.should_block = true}, notify);
+      });
+  file->start_query(client_protocol::WaitRequest{},
+                    [reply](const Result<client_protocol::EmptyReply>& result) {
+                      reply(result || result.error().code != EAGAIN);
+                    });
+}
+
+}  // namespace
+
+void add_read_operations(fuse_lowlevel_ops& operations) {
+  operations.read = read_file;
+  operations.poll = poll_file;
+}
+
+}  // namespace tgfs::fuse

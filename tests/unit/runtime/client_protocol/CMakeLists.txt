@@ -1,0 +1,1 @@
+tgfs_add_unit_test(client_protocol tgfs_client_protocol)
