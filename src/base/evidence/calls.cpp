@@ -45,7 +45,7 @@ const re2::LazyRE2 kPointToPointCall{
 const re2::LazyRE2 kCollectiveCall{
     "(?i)^[a-z0-9_]*(barrier|broadcast|reduce|gather|scatter|all_?to_?all|collect|_to_all|_sync|_group)\\w*"
     "$"};
-const re2::LazyRE2 kDeviceCall{"^(cu|cuda|hip|ze)\\w*(Synchronize|Memcpy)|^cl(Finish|WaitForEvents)"};
+const re2::LazyRE2 kDeviceApiFunction{"^(cuda|cu|hip)[A-Z]"};
 const re2::LazyRE2 kClockFrame{
     "(?i)clock_?gettime|gettimeofday|wtime|_clock::now|system_clock|vdso|^(time|clock)\\b"};
 const re2::LazyRE2 kWaitFrame{"sleep|futex|poll|select|wait|syscall_cancel"};
@@ -122,11 +122,16 @@ std::optional<Call> find_waiting_call(std::span<const std::string> frames, size_
     const std::string_view frame = frames[index];
     if (frame.starts_with(kGradientReduction)) return Call{index, "the reduction of gradients"};
     const std::string_view name = get_function_name(frame).substr(0, frame.find('('));
-    const bool may_be_device_call =
-        frame.starts_with('c') || frame.starts_with("hip") || frame.starts_with("ze");
-    if (may_be_device_call && contains_match(frame, kDeviceCall))
-      return Call{index, std::string(name), CallKind::kDevice};
-    if (is_communication_frame(frame)) return classify_call(frames, index, name);
+    if (!is_communication_frame(frame)) continue;
+    const DeviceFrame device_frame = classify_device_frame(frame);
+    if (device_frame == DeviceFrame::kNone) return classify_call(frames, index, name);
+    if (device_frame != DeviceFrame::kInternal) {
+      return Call{index, std::string(name),
+                  device_frame == DeviceFrame::kPoll ? CallKind::kPoll : CallKind::kInternal, true};
+    }
+    // An entry point such as cudaGetLastError is a local call.
+    if (index > 0 && contains_match(frames[index - 1], kDeviceApiFunction)) return std::nullopt;
+    return Call{index, "the GPU's driver", CallKind::kInternal, true};
   }
   return std::nullopt;
 }

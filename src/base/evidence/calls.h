@@ -16,14 +16,15 @@ enum class CallKind : uint8_t {
   kCollective,
   kPointToPoint,  // Also a wait for a request or for a window's lock.
   kPoll,          // It returns at once, and the program repeats it.
-  kInternal,      // A function of a communication library that does not tell the operation.
-  kDevice         // A wait for an accelerator, whose work is not visible.
+  kInternal       // A function that does not tell which ranks it waits for.
 };
 
 struct Call {
   size_t frame_index = 0;
   std::string name;  // Such as MPI_Allreduce or all_reduce.
   CallKind kind = CallKind::kCollective;
+  // It waits for a GPU, whose work is not visible, and may itself wait for other ranks.
+  bool awaits_device = false;
 };
 
 // Returns the outermost call in `frames` that waits for other ranks or for a device. A local call, such as

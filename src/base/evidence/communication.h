@@ -68,12 +68,64 @@ struct Operation {
   auto operator<=>(const Operation&) const = default;
 };
 
+// A process group of PyTorch, and the collectives that this rank has started in it.
+struct GroupCounter {
+  std::string backend;  // `NCCL` or `Gloo`.
+  uint32_t member_count = 0;
+  // If not 0, the members are this far apart, within an aligned block of `member_count * member_stride`
+  // ranks. All tensor-, pipeline- or data-parallel groups of a job then have equal text.
+  uint32_t member_stride = 0;
+  std::string members;  // Otherwise, as in Communicator.
+  int64_t collective_count = 0;
+
+  auto operator<=>(const GroupCounter&) const = default;
+};
+
+// Communicators of NCCL with equal properties.
+struct NcclCommunicators {
+  uint32_t count = 0;
+  uint32_t member_count = 0;
+  std::string status;  // NCCL's word, such as `INIT` or `RUNNING`.
+  std::string errors;  // `OK`, or a list of `INCOMPLETE`, `ERROR` and `MISMATCH`.
+
+  auto operator<=>(const NcclCommunicators&) const = default;
+};
+
+// A process that differs from the other members of a communicator of NCCL.
+struct NcclOutlier {
+  enum class Kind : uint8_t { kUnresponsive, kLagging, kFailed, kOtherStatus, kLeading };
+
+  std::string process_id;  // `PID@ADDRESS`, a line of its file `nccl_id`.
+  Kind kind = Kind::kLagging;
+  std::string communicator;  // NCCL's hash.
+  std::string detail;        // The collective, such as `AllReduce`, the error or the status.
+  // With kLagging and kLeading, the collectives that it has launched, and the highest count of the others.
+  std::optional<int64_t> collective_count;
+  std::optional<int64_t> other_count;
+  std::optional<int64_t> rank;  // In the job. Only the diagnosis sets it.
+
+  auto operator<=>(const NcclOutlier&) const = default;
+};
+
+// What the RAS service of NCCL reports about the whole job.
+struct NcclReport {
+  std::string version;
+  std::string unknown_reason;  // Why the report is absent or incomplete.
+  std::vector<NcclCommunicators> communicators;
+  std::vector<NcclOutlier> outliers;
+
+  auto operator<=>(const NcclReport&) const = default;
+};
+
 struct Communication {
   std::string library;
   uint32_t world_size = 0;
   std::optional<int64_t> total_collective_count;  // The sum over all communicators of this rank.
   std::string unknown_reason;                     // Empty only if `operations` has all pending operations.
   std::vector<Operation> operations;              // Sorted.
+  std::string gpu_library;                   // One whose kernels can wait for other ranks, such as `NCCL`.
+  std::vector<GroupCounter> group_counters;  // In the order of their creation.
+  NcclReport nccl;                           // Only of rank 0.
 
   auto operator<=>(const Communication&) const = default;
 };

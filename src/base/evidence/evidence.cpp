@@ -20,7 +20,7 @@ constexpr auto kPeerNames =
 constexpr auto kActivityNames =
     std::to_array<std::string_view>({"unknown", "idle", "repeats", "changes", "advances"});
 constexpr auto kHiddenWakerNames = std::to_array<std::string_view>(
-    {"none", "signal handler", "shared memory", "timer", "thread", "library"});
+    {"none", "signal handler", "shared memory", "timer", "thread", "library", "device"});
 constexpr auto kVolumeNames = std::to_array<std::string_view>({"none", "little", "bulk"});
 
 // Ranks start their waits at different times, so a few steps keep their text equal.
@@ -114,6 +114,8 @@ std::string format_evidence(const Evidence& evidence) {
   std::string text = fmt::format("traffic: {}\n", kVolumeNames[static_cast<size_t>(evidence.traffic)]);
   if (evidence.unlisted_work != Volume::kNone)
     text += fmt::format("unlisted_work: {}\n", kVolumeNames[static_cast<size_t>(evidence.unlisted_work)]);
+  if (!evidence.unanswered_address.empty())
+    text += fmt::format("connecting: {}\n", evidence.unanswered_address);
   for (const Thread& thread : evidence.threads) {
     text.append(format_thread_name(thread)).push_back('\n');
     append_field(text, "activity", get_activity_name(thread.activity));
@@ -143,6 +145,8 @@ Result<Evidence> parse_evidence(std::string_view text) {
     } else if (consume_prefix(line, "unlisted_work: ")) {
       if (!parse_name(kVolumeNames, line, evidence.unlisted_work))
         return make_error(EBADMSG, "unknown amount of unlisted work: {}", line);
+    } else if (consume_prefix(line, "connecting: ")) {
+      evidence.unanswered_address = line;
     } else if (consume_prefix(line, "traffic: ")) {
       if (!parse_name(kVolumeNames, line, evidence.traffic))
         return make_error(EBADMSG, "unknown traffic '{}' in the evidence", line);

@@ -83,8 +83,9 @@ enum class HiddenWaker : uint8_t {
   kSignalHandler,
   kSharedMemory,  // Another process, through a semaphore or condition that they share.
   kTimer,         // A POSIX timer of the process.
-  kThread,  // A thread of the process that is not listed: of a library, or one that has started or exited.
-  kLibrary  // The code of another library than MPI, which runs within the call.
+  kThread,   // A thread of the process that is not listed: of a library, or one that has started or exited.
+  kLibrary,  // The code of another library than MPI, which runs within the call.
+  kDevice    // A GPU that the process has opened. It can write to the process's memory.
 };
 
 struct Thread {
@@ -112,6 +113,8 @@ struct Evidence {
   Volume traffic = Volume::kNone;        // Through the process's TCP sockets, files and shared memory.
   std::vector<Thread> threads;           // The main thread comes first.
   Volume unlisted_work = Volume::kNone;  // Of exited threads and children, and the traffic of children.
+  // The address from which a TCP connection request has had no response in the last two reads.
+  std::string unanswered_address;
 
   auto operator<=>(const Evidence&) const = default;
 };

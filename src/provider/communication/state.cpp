@@ -37,6 +37,17 @@ evidence::Communicator describe_group(const Group& group) {
           format_members(group)};
 }
 
+// Returns 0 unless the members are as evidence::GroupCounter::member_stride describes.
+uint32_t find_member_stride(const Group& group) {
+  std::vector<uint32_t> ranks = group.world_ranks;
+  if (ranks.size() < 2) return 1;
+  std::ranges::sort(ranks);
+  const uint32_t stride = ranks[1] - ranks[0];
+  const auto has_other_stride = [&](uint32_t rank, uint32_t next_rank) { return next_rank - rank != stride; };
+  const bool is_regular = stride != 0 && std::ranges::adjacent_find(ranks, has_other_stride) == ranks.end();
+  return is_regular && ranks.front() / stride % group.size == 0 ? stride : 0;
+}
+
 evidence::Operation describe_request(const State& state, const Request& request) {
   evidence::Operation operation{.kind = request.kind,
                                 .call = request.call,
@@ -80,6 +91,11 @@ evidence::Communication describe_state(const State& state) {
     operation.communicator = entry->second;
   }
   std::ranges::sort(result.operations);
+  for (const auto& [group, backend, count] : state.group_counts) {
+    const uint32_t stride = find_member_stride(*group);
+    result.group_counters.push_back(
+        {std::string(backend), group->size, stride, stride == 0 ? format_members(*group) : "", count});
+  }
   return result;
 }
 

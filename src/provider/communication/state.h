@@ -38,6 +38,13 @@ struct Request {
 
 using evidence::kForeignGroupReason;
 
+// The collectives that one back end of a process group has started.
+struct GroupCount {
+  GroupPointer group;
+  std::string_view backend;
+  int64_t collective_count = 0;
+};
+
 struct State {
   std::string library;
   uint32_t rank = 0;
@@ -46,6 +53,7 @@ struct State {
   std::vector<Request> requests;
   std::string unknown_reason;  // Why requests may be missing.
   std::optional<int64_t> total_collective_count;
+  std::vector<GroupCount> group_counts;
   GroupPointer argument_group;  // The one whose handle the caller has passed.
   // A collective may run on communicators of the library's own, whose ranks differ from the program's.
   bool has_internal_groups = false;

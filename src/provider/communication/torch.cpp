@@ -32,6 +32,8 @@ constexpr auto kFunctions = std::to_array<Function>({
 // Byte offsets in a pybind11 instance, and in c10d::ProcessGroup.
 constexpr uint64_t kNativeObject = 16, kGroupRank = 24, kGroupSize = 28;
 
+constexpr size_t kMaxListedGroupCount = 64;
+
 class TorchReader {
  public:
   TorchReader(python::ObjectReader& reader, uint64_t module) : reader_(reader), module_(module) {}
@@ -51,9 +53,13 @@ class TorchReader {
     if (state.rank >= state.world_size || state.world_size != ranks.integer)
       return TorchState{{.library = state.library,
                          .unknown_reason = "a process group of this build has an unknown layout"}};
-    for (const python::Binding& entry : list_table("_pg_names"))
-      torch_.native_groups.push_back(get_native_group(entry.name));
+    const std::vector<python::Binding> groups = list_table("_pg_names");
+    for (const python::Binding& entry : groups)
+      torch_.native_groups.emplace_back(get_native_group(entry.name), nullptr);
     if (!stack.frames.empty()) add_call(stack.frames.back());
+    // The members come last, because those of large groups can use up the bytes that the reader may copy.
+    for (size_t index = 0; index < std::min(groups.size(), kMaxListedGroupCount); ++index)
+      torch_.native_groups[index].second = read_group(groups[index].name);
     return std::move(torch_);
   }
 
@@ -128,12 +134,16 @@ class TorchReader {
   TorchState torch_;
 };
 
-// Returns the offset of each back end's counter, by the address that its objects have as their first word.
+struct Counter {
+  std::string_view backend;
+  uint32_t offset = 0;
+};
+using Counters = std::map<uint64_t, Counter>;  // By the first word of the back end's objects.
+
 // The offset differs between builds, so it comes from the code of the counter's accessor.
-std::map<uint64_t, uint32_t> find_counter_offsets(std::span<const unwind::LoadedFilePointer> libraries,
-                                                  unwind::Memory& memory) {
+Counters find_counters(std::span<const unwind::LoadedFilePointer> libraries, unwind::Memory& memory) {
   constexpr uint64_t kVirtualTableHeaderBytes = 16;
-  std::map<uint64_t, uint32_t> offsets;
+  Counters counters;
   for (const unwind::LoadedFilePointer& file : libraries) {
     for (const std::string_view backend : {"Gloo", "NCCL"}) {
       const auto table =
@@ -145,31 +155,32 @@ std::map<uint64_t, uint32_t> find_counter_offsets(std::span<const unwind::Loaded
       // `endbr64`, `mov OFFSET(%rdi),%rax` and `ret`.
       std::string_view bytes(code->data(), code->size());
       if (bytes.starts_with("\xf3\x0f\x1e\xfa")) bytes.remove_prefix(4);
-      if (bytes.starts_with("\x48\x8b\x87") && bytes[7] == '\xc3')
-        std::memcpy(&offsets[*table + kVirtualTableHeaderBytes], &bytes[3], sizeof(uint32_t));
+      if (!bytes.starts_with("\x48\x8b\x87") || bytes[7] != '\xc3') continue;
+      Counter& counter = counters[*table + kVirtualTableHeaderBytes] = {backend};
+      std::memcpy(&counter.offset, &bytes[3], sizeof counter.offset);
     }
   }
-  return offsets;
+  return counters;
 }
 
-// A group holds its back ends in hash tables, whose nodes have a link, a key and a value.
-std::optional<int64_t> read_collective_count(LibraryMemory& memory, uint64_t group,
-                                             const std::map<uint64_t, uint32_t>& offsets) {
+// Returns the count of each back end, or none if one is unknown. A group holds its back ends in hash tables,
+// whose nodes have a link, a key and a value.
+std::map<std::string_view, int64_t> read_collective_counts(LibraryMemory& memory, uint64_t group,
+                                                           const Counters& counters) {
   constexpr uint64_t kSearchedBytes = 256, kNodeValue = 16, kMaxNodeCount = 8;
-  std::map<uint64_t, uint64_t> counts;  // By back end.
+  std::map<std::string_view, int64_t> counts;
   for (uint64_t field = group; field < group + kSearchedBytes && counts.empty(); field += sizeof(uint64_t)) {
     uint64_t node = memory.probe_word(field);
     for (uint64_t index = 0; node != 0 && index < kMaxNodeCount; ++index, node = memory.probe_word(node)) {
       const uint64_t backend = memory.probe_word(node + kNodeValue);
-      const auto offset = offsets.find(memory.probe_word(backend));
-      if (offset == offsets.end() && index > 0) return std::nullopt;
-      if (offset == offsets.end()) break;
-      counts[backend] = memory.probe_word(backend + offset->second);
+      const auto counter = counters.find(memory.probe_word(backend));
+      if (counter == counters.end() && index > 0) return {};
+      if (counter == counters.end()) break;
+      counts[counter->second.backend] =
+          static_cast<int64_t>(memory.probe_word(backend + counter->second.offset));
     }
   }
-  std::optional<int64_t> total;
-  for (const auto& [backend, count] : counts) total = total.value_or(0) + count;
-  return total;
+  return counts;
 }
 
 }  // namespace
@@ -183,12 +194,16 @@ std::optional<TorchState> read_torch_state(python::ObjectReader& reader, const p
 
 void add_collective_counts(TorchState& torch, std::span<const unwind::LoadedFilePointer> libraries,
                            unwind::Memory& memory, unwind::Memory& file_memory) {
-  const auto offsets = find_counter_offsets(libraries, file_memory);
+  const Counters counters = find_counters(libraries, file_memory);
   LibraryMemory library_memory(memory);
   std::optional<int64_t>& total = torch.state.total_collective_count;
   if (!torch.native_groups.empty()) total = 0;
-  for (const uint64_t group : torch.native_groups) {
-    const auto count = read_collective_count(library_memory, group, offsets);
+  for (const auto& [group, members] : torch.native_groups) {
+    std::optional<int64_t> count;
+    for (const auto& [backend, backend_count] : read_collective_counts(library_memory, group, counters)) {
+      count = count.value_or(0) + backend_count;
+      if (members && members->size > 1) torch.state.group_counts.push_back({members, backend, backend_count});
+    }
     total = total && count ? std::optional(*total + *count) : std::nullopt;
     for (Request& request : torch.state.requests) {
       if (group == torch.waiting_native_group && request.kind == OperationKind::kCollective)

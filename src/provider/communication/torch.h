@@ -9,8 +9,9 @@ namespace tgfs::communication {
 
 struct TorchState {
   State state;
-  std::vector<uint64_t> native_groups;  // Each c10d::ProcessGroup of the rank.
-  uint64_t waiting_native_group = 0;    // That of the one request.
+  // Each c10d::ProcessGroup of the rank, and its members unless they are unreadable.
+  std::vector<std::pair<uint64_t, GroupPointer>> native_groups;
+  uint64_t waiting_native_group = 0;  // That of the one request.
 };
 
 // Reads the Python objects, while the thread of `stack` does not run. Returns nothing if the process has no

@@ -1,1 +1,1 @@
-tgfs_add_module(process tgfs_communication tgfs_entry tgfs_evidence tgfs_python tgfs_sets tgfs_symbols rt)
+tgfs_add_module(process tgfs_communication tgfs_entry tgfs_evidence tgfs_gpu tgfs_python tgfs_sets tgfs_symbols rt)

@@ -3,13 +3,33 @@
 #include "provider/communication/mpi.h"
 #include "provider/communication/torch.h"
 #include "provider/process/capture/python_capture.h"
+#include "provider/process/gpu_files.h"
 
 namespace tgfs::process {
 namespace {
 
-Result<evidence::Communication> examine_libraries(const VariableRead& read, QueryContext& queries) {
+// By a part of their paths. PyTorch can link NCCL statically.
+constexpr auto kGpuLibraries =
+    std::to_array<std::pair<std::string_view, std::string_view>>({{"/libnccl.so", "NCCL"},
+                                                                  {"/librccl.so", "RCCL"},
+                                                                  {"/libtorch_cuda.so", "NCCL"},
+                                                                  {"/libnvshmem", "NVSHMEM"}});
+
+std::string find_gpu_library(AddressSpace& address_space) {
+  const auto* first_match = kGpuLibraries.end();
+  address_space.list_files([&](std::string_view path) {
+    first_match = std::find_if(kGpuLibraries.begin(), first_match,
+                               [&](const auto& library) { return path.find(library.first) != path.npos; });
+    return false;
+  });
+  return first_match == kGpuLibraries.end() ? "" : std::string(first_match->second);
+}
+
+Result<evidence::Communication> examine_libraries(const VariableRead& read, QueryContext& queries,
+                                                  std::string& gpu_library) {
   auto address_space = open_address_space(*read.process, *read.modules);
   if (!address_space) return forward_error(address_space);
+  gpu_library = find_gpu_library(*address_space);
   unwind::Memory& memory = address_space->get_memory();
   unwind::Memory& file_memory = address_space->get_code_memory();
   std::optional<communication::TorchState> torch;
@@ -39,7 +59,9 @@ Result<evidence::Communication> examine_libraries(const VariableRead& read, Quer
   if (torch && (mpi_files.empty() || !find_call().value_or(std::nullopt)))
     return describe_state(torch->state);
   if (mpi_files.empty())
-    return evidence::Communication{.unknown_reason = "the process has no known communication library"};
+    return evidence::Communication{.unknown_reason = gpu_library.empty()
+                                                         ? "the process has no known communication library"
+                                                         : gpu_library + " lists no pending operations"};
   const auto components =
       address_space->list_files([](std::string_view path) { return path.ends_with("/mca_pml_ucx.so"); });
   auto result = communication::read_mpi_communication(
@@ -51,9 +73,17 @@ Result<evidence::Communication> examine_libraries(const VariableRead& read, Quer
 
 }  // namespace
 
-Result<Bytes> read_communication(const VariableRead& read, QueryContext& queries) {
-  return read_until_answered(read.process, queries, [read](QueryContext& context) {
-    return examine_libraries(read, context).map([&](const evidence::Communication& communication) {
+Result<Bytes> read_communication(const VariableRead& read, const EvidenceSources& sources,
+                                 QueryContext& queries) {
+  // `read.modules` keeps the members of `sources` alive.
+  const auto nccl = std::make_shared<std::optional<evidence::NcclReport>>();
+  return read_until_answered(read.process, queries, [read, sources, nccl](QueryContext& context) {
+    std::string gpu_library;
+    return examine_libraries(read, context, gpu_library).map([&](evidence::Communication&& communication) {
+      if (gpu_library.ends_with("CCL") && !*nccl)
+        *nccl = query_nccl_report(*read.process, sources, context.get_times().deadline);
+      communication.gpu_library = gpu_library;
+      communication.nccl = nccl->value_or(evidence::NcclReport());
       return select_range(make_bytes(format_communication(communication)), read.range);
     });
   });

@@ -28,7 +28,10 @@ enum class Content : uint8_t {
   kControl,
   kEvidence,
   kGlobal,
+  kGpus,
+  kKernelStack,
   kLoadedFiles,
+  kNcclIds,
   kProgress,
   kRegisters,
   kStacks,
@@ -55,6 +58,8 @@ struct FileType {
 };
 
 constexpr FileType kGlobalType{kGlobalsName, Content::kGlobal};
+// It is not listed, so that no recursive read attaches a debugger.
+constexpr FileType kKernelStackType{"gpu_stack", Content::kKernelStack};
 constexpr auto kFileTypes = std::to_array<FileType>({
     {"affinity", Content::kText, {}, read_affinity},
     {"cmdline", Content::kText, {}, read_command_line},
@@ -63,6 +68,7 @@ constexpr auto kFileTypes = std::to_array<FileType>({
     {"descriptors", Content::kText, {}, read_descriptors},
     {"environment", Content::kText, {}, read_environment},
     {"evidence", Content::kEvidence},
+    {"gpu", Content::kGpus},
     {"limits", Content::kText, {}, read_limits},
     {"maps", Content::kLoadedFiles},
     {"memory", Content::kText, {}, read_memory_usage},
@@ -70,6 +76,7 @@ constexpr auto kFileTypes = std::to_array<FileType>({
     {"native_stack_source", Content::kStacks, {kMain, kSource, kNativeFrames}},
     {"native_thread_stacks", Content::kStacks, {kAll, kFunction, kNativeFrames}},
     {"native_thread_stacks_source", Content::kStacks, {kAll, kSource, kNativeFrames}},
+    {"nccl_id", Content::kNcclIds},
     {"progress", Content::kProgress},
     {"registers", Content::kRegisters},
     {"stack", Content::kStacks, {kMain, kFunction}},
@@ -207,13 +214,19 @@ class ProcessFile : public ProcessEntry {
     const Process& process = *process_;
     switch (type_.content) {
       case Content::kCommunication:
-        return read_communication({process_, get_modules(), range}, queries);
+        return read_communication({process_, get_modules(), range}, state_->get_evidence_sources(), queries);
       case Content::kControl:
         break;
       case Content::kEvidence:
         return evidence_->read_evidence(process, state_->get_evidence_sources(), range, queries);
       case Content::kGlobal:
         return read_global_variable({process_, get_modules(), range}, global_name_, queries);
+      case Content::kGpus:
+        return state_->gpus.read_devices(process, queries.get_times()).map(select_text);
+      case Content::kKernelStack:
+        return state_->gpus.read_kernel_stack(process, queries.get_times()).map(select_text);
+      case Content::kNcclIds:
+        return read_nccl_ids(process, state_->get_evidence_sources()).map(select_text);
       case Content::kLoadedFiles:
         return read_loaded_files(process, state_->modules, queries).map(select_text);
       case Content::kProgress:
@@ -363,6 +376,7 @@ class ProcessDirectory : public ProcessEntry {
   Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override {
     if (has_children_directory_ && name == kChildrenName) return open_children_directory(blocking);
     if (name == kGlobalsName) return std::make_shared<GlobalsDirectory>(*this);
+    if (name == kKernelStackType.name) return std::make_shared<ProcessFile>(*this, kKernelStackType);
     if (name == kThreadsName) return open_threads_directory(blocking);
     if (name == kEventsFileName) {
       if (blocking == Blocking::kForbidden) return make_would_block_error();

@@ -7,6 +7,7 @@
 #include "provider/process/command_retry.h"
 #include "provider/process/control.h"
 #include "provider/process/evidence/evidence_files.h"
+#include "provider/process/gpu_files.h"
 #include "provider/process/python_status.h"
 #include "provider/process/status.h"
 
@@ -30,6 +31,7 @@ struct ProviderState : std::enable_shared_from_this<ProviderState> {
   PythonStatusReader python_status;
   ChannelScanner channels;
   ProgressTracker progress;
+  GpuReader gpus;
 
   EvidenceSources get_evidence_sources() { return {scanner, modules, channels}; }
 };

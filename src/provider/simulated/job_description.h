@@ -31,6 +31,7 @@ struct StackRule {
   std::optional<std::vector<evidence::Operation>> operations;
   std::vector<std::string> endings;  // As `text`. Each thread continues with one of them.
   uint32_t period_ms = 0;            // The time after which it chooses again. 0 for never.
+  std::vector<evidence::GroupCounter> group_counters;
 };
 
 // `count` threads of each rank or child. The `stacks` partition the ranks.

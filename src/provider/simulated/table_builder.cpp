@@ -140,9 +140,12 @@ class TableBuilder {
     StackRow& row = stacks_[first_row];
     row.ending_count = stacks_.size() - first_row;
     row.period_ms = stack.period_ms;
-    if (!stack.operations) return;
-    evidence::Communication communication{
-        .library = "simulated", .world_size = job.rank_count, .operations = *stack.operations};
+    if (!stack.operations && stack.group_counters.empty()) return;
+    evidence::Communication communication{.library = "simulated",
+                                          .world_size = job.rank_count,
+                                          .gpu_library = stack.group_counters.empty() ? "" : "NCCL",
+                                          .group_counters = stack.group_counters};
+    if (stack.operations) communication.operations = *stack.operations;
     std::ranges::sort(communication.operations);
     row.communication = add_text(StackForm::kPlain, format_communication(communication));
   }

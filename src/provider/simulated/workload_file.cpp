@@ -61,6 +61,16 @@ evidence::Operation parse_operation(const Value& value, uint32_t rank_count) {
   return operation;
 }
 
+evidence::GroupCounter parse_process_group(const Value& value, uint32_t rank_count) {
+  value.require_object({"member_count", "member_stride", "collective_count"});
+  evidence::GroupCounter counter{"NCCL", value.get_count("member_count", rank_count, 1, rank_count),
+                                 value.get_count("member_stride", 1, 1, rank_count)};
+  value.require_form(rank_count % (uint64_t{counter.member_count} * counter.member_stride) == 0,
+                     "a group whose member_count times member_stride divides rank_count");
+  counter.collective_count = value.get_member("collective_count").get_integer(0, INT64_MAX);
+  return counter;
+}
+
 // What the jobs of one file share.
 struct FileContext {
   uint32_t node_count = 0;
@@ -128,6 +138,8 @@ StackRule parse_stack(const Value& value, uint32_t rank_count, FileContext& file
     stack.endings.push_back(parse_frames(ending, file));
   }
   if (stack.period_ms != 0 && stack.endings.empty()) value.throw_error(R"("period_ms" needs "endings")");
+  for (const Value& group : value.get_optional_items("process_groups"))
+    stack.group_counters.push_back(parse_process_group(group, rank_count));
   if (!value.has_member("operations")) return stack;
   const Value operations = value.get_member("operations");
   operations.require_form(operations.get_json().size() <= kMaxOperationCount,
@@ -142,7 +154,7 @@ std::vector<StackRule> parse_stacks(const Value& value, const JobDescription& jo
   std::vector<StackRule> stacks;
   std::optional<size_t> default_index;
   for (const Value& item : value.get_items()) {
-    item.require_object({"ranks", "racks", "frames", "endings", "period_ms", "operations"});
+    item.require_object({"ranks", "racks", "frames", "endings", "period_ms", "operations", "process_groups"});
     stacks.push_back(parse_stack(item, job.rank_count, file));
     if (item.has_member("racks") || item.get_member("ranks").get_json() != "others") {
       stacks.back().ranks = parse_selection(item, job, file);

@@ -16,13 +16,14 @@ using evidence::Volume;
 using evidence::WaitKind;
 
 // Indexed by HiddenWaker.
-constexpr auto kHiddenWakerTexts = std::to_array<std::string_view>(
-    {"", "a signal", "processes that share its memory", "a POSIX timer",
-     "threads of libraries, or threads that started or exited", "another library that runs within the call"});
+constexpr auto kHiddenWakerTexts =
+    std::to_array<std::string_view>({"", "a signal", "processes that share its memory", "a POSIX timer",
+                                     "threads of libraries, or threads that started or exited",
+                                     "another library that runs within the call", "the work of the device"});
 
 // Returns what may end the call, apart from the threads of the job's ranks.
 std::string_view find_unknown_waker(const evidence::Call& call) {
-  if (call.kind == CallKind::kDevice) return "the work of the device";
+  if (call.awaits_device) return kHiddenWakerTexts.back();
   if (call.kind == CallKind::kPoll) return "whether the loop gives up its tests";
   const std::string& name = call.name;
   if (name.starts_with("MPI_File")) return "the file system";

@@ -5,6 +5,7 @@
 
 #include "tgfs/diagnosis/closure.h"
 #include "tgfs/diagnosis/explanation.h"
+#include "tgfs/diagnosis/lagging_ranks.h"
 #include "tgfs/diagnosis/rank_bitmap.h"
 
 namespace tgfs::diagnosis {
@@ -55,6 +56,24 @@ std::vector<Remark> list_other_activity(std::span<const EvidenceClass> classes) 
       remarks.push_back({ranks, "threads or children start, exit or have traffic"});
   }
   return merge_remarks(remarks);
+}
+
+std::vector<Remark> list_connections(std::span<const EvidenceClass> classes) {
+  std::vector<Remark> remarks;
+  for (const auto& [ranks, evidence] : classes) {
+    if (!evidence.unanswered_address.empty()) remarks.push_back({ranks, evidence.unanswered_address});
+  }
+  return merge_remarks(remarks);
+}
+
+RangeSet select_suspect_ranks(std::span<const Suspect> suspects, uint64_t rank_count) {
+  RangeSet ranks;
+  for (const Suspect& suspect : suspects) {
+    RangeSet extended_ranks = ranks | suspect.ranks;
+    if (extended_ranks.size() > (ranks.empty() ? rank_count - 1 : rank_count / 2)) break;
+    ranks = std::move(extended_ranks);
+  }
+  return ranks;
 }
 
 // Returns the shortest timeout that a thread of the program is still waiting for.
@@ -134,6 +153,7 @@ class VerdictBuilder {
       diagnosis.suspects = {{observation_.unanswered_ranks,
                              explainer_.format_subject(observation_.unanswered_ranks, "did", "did") +
                                  " not answer, and the other ranks may be waiting for that reason."}};
+      diagnosis.suspect_ranks = observation_.unanswered_ranks;
     }
     return diagnosis;
   }
@@ -196,6 +216,11 @@ class VerdictBuilder {
     for (const Culprits& culprits : std::span(suspects).first(std::min(suspects.size(), kMaxSuspectCount)))
       diagnosis.suspects.push_back(explainer_.explain_suspect(culprits));
     if (!suspects.empty()) diagnosis.waits = graph.list_waits(suspects.front().ranks);
+    diagnosis.suspect_ranks = select_suspect_ranks(diagnosis.suspects, graph.get_all_ranks().size());
+    if (diagnosis.suspect_ranks.size() > 1) {
+      RangeSet members = find_shared_communicator(graph.get_communications(), diagnosis.suspect_ranks);
+      if (!members.includes(graph.get_all_ranks())) diagnosis.shared_communicator = std::move(members);
+    }
 
     if (groups_.front().finding.state < State::kDeadlocked)
       diagnosis.summary = "Some ranks still run, but a deadlock keeps the job from ending.";
@@ -221,7 +246,9 @@ class VerdictBuilder {
 }  // namespace
 
 Diagnosis diagnose_job(const Observation& observation, const SetFormatter& format_set) {
-  return VerdictBuilder(observation, format_set).build_diagnosis();
+  Diagnosis diagnosis = VerdictBuilder(observation, format_set).build_diagnosis();
+  diagnosis.connections = list_connections(observation.classes);
+  return diagnosis;
 }
 
 std::string_view get_verdict_name(Verdict verdict) {

@@ -54,6 +54,9 @@ struct Suspect {
   // Outermost first. A line such as `[thread 2]` starts the frames of a thread that the earlier one waits
   // for.
   std::vector<std::string> frames;
+  // The caller fills these in: a node set, and a line for each GPU of the lowest rank.
+  std::string hosts;
+  std::vector<std::string> devices;
 };
 
 // An edge of the wait-for graph.
@@ -68,6 +71,12 @@ struct Diagnosis {
   std::string summary;            // For kUndetermined, it also says what would decide the verdict.
   std::vector<Suspect> suspects;  // The most likely first.
   std::vector<RankWait> waits;    // The cycle that holds the first suspect, or the chain that ends in it.
+  // The ranks to act on: those of the first suspect unless it has all ranks, and those of the next ones up to
+  // half of the job.
+  RangeSet suspect_ranks;
+  RangeSet
+      shared_communicator;  // The members of one that has all of several `suspect_ranks`, and not all ranks.
+  std::vector<Remark> connections;  // Each text is the address of a TCP connection that is not established.
   // With kStalled: what ran without proving progress, such as a heartbeat or a monitor.
   std::vector<Remark> other_activity;
   // With kStalled: what may end a wait or loop and was not observed, such as a timer or another host.

@@ -190,6 +190,8 @@ Suspect Explainer::explain_suspect(const Culprits& culprits) const {
   std::string reason = describe_group(group) + describe_other_ranks(group) + ".";
   const auto prepend_clause = [&](const std::string& clause) { reason = clause + ". " + reason; };
   if (culprits.mismatch) prepend_clause(describe_mismatch(*culprits.mismatch));
+  if (const std::string& text = culprits.observation; !text.empty())
+    prepend_clause(format_subject(RangeSet::from_value(culprits.ranks.front()), text, text));
   if (culprits.role == Role::kLockOwner)
     prepend_clause(format_subject(culprits.ranks, "holds", "hold") + " a lock");
   if (culprits.role == Role::kCycle)

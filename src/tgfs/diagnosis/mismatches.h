@@ -21,6 +21,7 @@ struct Culprits {
   RangeSet ranks;
   Role role = Role::kNone;
   std::optional<Mismatch> mismatch;
+  std::string observation;  // About the first rank, without the subject, such as `did not respond`.
 };
 
 // Finds a message whose receiver waits for its sender with another tag or communicator.

@@ -13,6 +13,9 @@ struct RankGroup {
   std::vector<std::pair<RangeSet, evidence::Wait>> peer_waits;
 
   bool has_exited() const { return finding.chain.empty(); }
+  bool awaits_device() const {
+    return finding.state == State::kCommunicates && finding.call && finding.call->awaits_device;
+  }
   bool is_in_collective() const {
     return finding.call && finding.call->kind == evidence::CallKind::kCollective;
   }

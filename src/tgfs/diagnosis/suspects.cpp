@@ -4,6 +4,7 @@
 #include <map>
 #include <tuple>
 
+#include "tgfs/diagnosis/lagging_ranks.h"
 #include "tgfs/diagnosis/rank_bitmap.h"
 
 namespace tgfs::diagnosis {
@@ -153,8 +154,10 @@ Suspects select_by_calls(const Groups& groups, const WaitGraph& graph, const Ran
   RangeSet receivers;
   for (const RankGroup& group : groups) {
     const RangeSet ranks = group.ranks & awaited_ranks;
-    if (!ranks.empty() && group.is_in_collective()) collectives.push_back({ranks, group.finding});
-    if (!ranks.empty() && !group.is_in_collective()) receivers |= group.ranks;
+    // A device may run a collective.
+    const bool is_collective = group.is_in_collective() || group.awaits_device();
+    if (!ranks.empty() && is_collective) collectives.push_back({ranks, group.finding});
+    if (!ranks.empty() && !is_collective) receivers |= group.ranks;
   }
   Suspects suspects =
       collectives.size() > 1
@@ -184,14 +187,33 @@ Suspects select_by_calls(const Groups& groups, const WaitGraph& graph, const Ran
   return suspects;
 }
 
-}  // namespace
+// Returns the ranks that wait for their GPUs while the others wait for ranks, unless they are a majority
+// whose GPUs may themselves wait for the others.
+Suspects select_beside_devices(const Groups& groups, const WaitGraph& graph) {
+  RankBitmap bitmap;
+  for (const RankGroup& group : groups) {
+    if (group.awaits_device()) bitmap.add_ranks(group.ranks);
+  }
+  const RangeSet ranks = bitmap.make_set();
+  const auto classes = graph.get_communications();
+  const bool are_devices_local =
+      !classes.empty() && std::ranges::all_of(classes, [](const CommunicationClass& rank_class) {
+        return rank_class.communication.gpu_library.empty();
+      });
+  if (ranks.empty() || ranks == graph.get_waiting_ranks() ||
+      (!are_devices_local && 2 * ranks.size() > graph.get_waiting_ranks().size()))
+    return {};
+  return {{ranks}};
+}
 
-Suspects select_suspects(const Groups& groups, const WaitGraph& graph) {
+// Returns the suspects that the waits of the hosts' threads identify.
+Suspects select_by_waits(const Groups& groups, const WaitGraph& graph,
+                         const std::vector<const RankGroup*>& sinks) {
   const RangeSet& waiting_ranks = graph.get_waiting_ranks();
-  const std::vector<const RankGroup*> sinks = list_sinks(groups, graph);
   const bool has_clear_sink =
       !sinks.empty() && !may_be_idle_by_design(*sinks.front(), graph.get_all_ranks().size());
   Suspects suspects = has_clear_sink ? Suspects() : select_by_arguments(groups, graph);
+  if (suspects.empty() && !has_clear_sink) suspects = select_beside_devices(groups, graph);
   if (suspects.empty() && sinks.empty()) {
     if (groups.size() == 1) return {{waiting_ranks}};
     suspects = select_by_calls(groups, graph, waiting_ranks);
@@ -205,6 +227,27 @@ Suspects select_suspects(const Groups& groups, const WaitGraph& graph) {
     suspects.push_back({waiting_ranks});
   for (const RankGroup* sink : sinks)
     suspects.push_back({sink->ranks, has_clear_sink ? Role::kSink : Role::kNone});
+  return suspects;
+}
+
+}  // namespace
+
+Suspects select_suspects(const Groups& groups, const WaitGraph& graph) {
+  const std::vector<const RankGroup*> sinks = list_sinks(groups, graph);
+  Suspects suspects = select_by_waits(groups, graph, sinks);
+  RankBitmap idle_ranks;
+  for (const RankGroup* sink : sinks) idle_ranks.add_ranks(sink->ranks);
+  auto laggards = find_lagging_ranks(graph.get_communications(), idle_ranks.make_set());
+  if (!laggards || !graph.get_all_ranks().includes(laggards->ranks)) return suspects;
+  // The other ranks that wait are then explained.
+  for (Culprits& culprits : suspects) culprits.ranks -= laggards->ranks | graph.get_waiting_ranks();
+  std::erase_if(suspects, [](const Culprits& culprits) { return culprits.ranks.empty(); });
+  // The counts of a rank that has exited are unknown, and those of a stopped rank may be.
+  const bool has_certain_sink =
+      !suspects.empty() && suspects.front().role == Role::kSink &&
+      suspects.front().ranks == sinks.front()->ranks &&
+      (sinks.front()->has_exited() || sinks.front()->finding.state <= State::kStopped);
+  suspects.insert(suspects.begin() + (has_certain_sink ? 1 : 0), std::move(*laggards));
   return suspects;
 }
 

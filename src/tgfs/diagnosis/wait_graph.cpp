@@ -21,7 +21,7 @@ constexpr size_t kMaxChainLength = 8;
 
 // A rank can have posted more operations than its call waits for.
 bool is_awaited(const Operation& operation, const RankGroup& group) {
-  if (operation.kind == OperationKind::kUnmatched) return false;
+  if (operation.kind == OperationKind::kUnmatched || group.awaits_device()) return false;
   const std::string& call = group.finding.call->name;
   if (call == "MPI_Send" || call == "MPI_Ssend") return operation.kind == OperationKind::kSend;
   if (call == "MPI_Recv" || call == "MPI_Probe") return operation.kind == OperationKind::kReceive;
@@ -53,8 +53,7 @@ RangeSet WaitGraph::Edge::parse_members() const {
 WaitGraph::WaitGraph(const Observation& observation, const std::vector<RankGroup>& groups) {
   const bool has_calls =
       std::ranges::any_of(groups, [](const RankGroup& group) { return group.finding.call.has_value(); });
-  std::vector<CommunicationClass> communications;
-  if (has_calls && observation.read_communications) communications = observation.read_communications();
+  if (has_calls && observation.read_communications) communications_ = observation.read_communications();
   RankBitmap waiting_ranks;
   RankBitmap unknown_ranks;
   RankBitmap other_ranks;
@@ -68,19 +67,19 @@ WaitGraph::WaitGraph(const Observation& observation, const std::vector<RankGroup
       callers.try_emplace(group.finding.call->name, &group, RankBitmap())
           .first->second.second.add_ranks(group.ranks);
     } else {
-      unknown_ranks.add_ranks(add_edges(group.ranks, group, communications));
+      unknown_ranks.add_ranks(add_edges(group.ranks, group));
     }
   }
   for (const auto& [name, caller] : callers)
-    unknown_ranks.add_ranks(add_edges(caller.second.make_set(), *caller.first, communications));
+    unknown_ranks.add_ranks(add_edges(caller.second.make_set(), *caller.first));
   waiting_ranks_ = waiting_ranks.make_set();
   ranks_with_unknown_peers_ = unknown_ranks.make_set();
   all_ranks_ = waiting_ranks_ | other_ranks.make_set();
   world_size_ = static_cast<int64_t>(all_ranks_.get_ranges().back().end);
   // The highest ranks may be outside the selection.
-  for (const CommunicationClass& other : communications)
+  for (const CommunicationClass& other : communications_)
     world_size_ = std::max<int64_t>(world_size_, other.communication.world_size);
-  may_await_intercommunicator_ = std::ranges::any_of(communications, [&](const CommunicationClass& other) {
+  may_await_intercommunicator_ = std::ranges::any_of(communications_, [&](const CommunicationClass& other) {
     return other.communication.unknown_reason.ends_with(evidence::kIntercommunicatorSuffix) &&
            !(other.ranks & waiting_ranks_).empty();
   });
@@ -158,8 +157,7 @@ bool WaitGraph::may_be_awaited(const RangeSet& ranks) const {
          });
 }
 
-RangeSet WaitGraph::add_edges(const RangeSet& member_ranks, const RankGroup& group,
-                              std::span<const CommunicationClass> communications) {
+RangeSet WaitGraph::add_edges(const RangeSet& member_ranks, const RankGroup& group) {
   RangeSet known_ranks;
   for (const auto& [ranks, wait] : group.peer_waits) {
     const bool is_relative = wait.peer.kind == evidence::Peer::Kind::kRelativeRank;
@@ -172,14 +170,14 @@ RangeSet WaitGraph::add_edges(const RangeSet& member_ranks, const RankGroup& gro
   RangeSet remaining_ranks = group.finding.call ? member_ranks : RangeSet();
   while (!remaining_ranks.empty()) {
     // Most pairs of a group and a class are disjoint, so the search starts without intersections.
-    auto match = std::ranges::find_if(communications, [&](const CommunicationClass& other) {
+    auto match = std::ranges::find_if(communications_, [&](const CommunicationClass& other) {
       return other.ranks.contains(remaining_ranks.front());
     });
-    if (match == communications.end())
-      match = std::ranges::find_if(communications, [&](const CommunicationClass& other) {
+    if (match == communications_.end())
+      match = std::ranges::find_if(communications_, [&](const CommunicationClass& other) {
         return !(other.ranks & remaining_ranks).empty();
       });
-    if (match == communications.end()) break;
+    if (match == communications_.end()) break;
     const evidence::Communication& communication = match->communication;
     const RangeSet ranks = match->ranks & remaining_ranks;
     remaining_ranks -= ranks;

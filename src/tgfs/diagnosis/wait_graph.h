@@ -23,6 +23,7 @@ class WaitGraph {
   WaitGraph(const Observation& observation, const std::vector<RankGroup>& groups);
 
   const std::vector<Edge>& get_edges() const { return edges_; }
+  std::span<const CommunicationClass> get_communications() const { return communications_; }
   const RangeSet& get_all_ranks() const { return all_ranks_; }
   const RangeSet& get_waiting_ranks() const { return waiting_ranks_; }
   const RangeSet& get_ranks_with_unknown_peers() const { return ranks_with_unknown_peers_; }
@@ -51,12 +52,12 @@ class WaitGraph {
 
  private:
   // `member_ranks` wait as `group` does. Returns those of them that may wait for unknown peers.
-  RangeSet add_edges(const RangeSet& member_ranks, const RankGroup& group,
-                     std::span<const CommunicationClass> communications);
+  RangeSet add_edges(const RangeSet& member_ranks, const RankGroup& group);
   // Returns the ranks of `candidates` that both wait for one of `ranks` and are awaited by one.
   RangeSet find_intermediate_ranks(const RangeSet& ranks, const RangeSet& candidates) const;
   std::vector<RankWait> find_cycle(const RangeSet& candidates) const;
 
+  std::vector<CommunicationClass> communications_;
   std::vector<Edge> edges_;
   std::set<std::string> call_names_;  // Of the waiting ranks. Empty for any wait but a collective.
   RangeSet all_ranks_;

@@ -9,6 +9,7 @@
 #include "base/sets/abbreviation.h"
 #include "base/sets/name_set.h"
 #include "tgfs/stacks/group_selection.h"
+#include "tgfs/stacks/nccl_ranks.h"
 #include "tgfs/stacks/recording.h"
 
 namespace tgfs::stacks {
@@ -161,7 +162,8 @@ diagnosis::Observation JobObserver::parse_observation(RankNames& rank_names) con
   return observation;
 }
 
-std::vector<diagnosis::CommunicationClass> JobObserver::read_communications(RankNames& rank_names) const {
+std::vector<diagnosis::CommunicationClass> JobObserver::read_communications(RankNames& rank_names) {
+  if (!nccl_communications_.empty()) return nccl_communications_;
   auto file = session_->open_file(options_.format_selection(options_.ranks) + ":format=json/communication",
                                   O_RDONLY | TGFS_O_READ_AT_OPEN);
   const auto report = file.and_then(tools::read_report);
@@ -170,6 +172,11 @@ std::vector<diagnosis::CommunicationClass> JobObserver::read_communications(Rank
   for (const tools::ContentClass& content_class : report->get_classes()) {
     if (auto communication = evidence::parse_communication(content_class.content))
       classes.push_back({rank_names.parse_set(content_class.members), std::move(*communication)});
+  }
+  for (diagnosis::CommunicationClass& rank_class : classes) {
+    if (rank_class.communication.nccl == evidence::NcclReport()) continue;
+    resolve_nccl_ranks(*session_, options_, rank_class.communication.nccl);
+    nccl_communications_ = classes;
   }
   return classes;
 }
@@ -190,8 +197,13 @@ JobDiagnosis JobObserver::diagnose(RankNames& rank_names) {
   const bool awaits_only_signals = std::ranges::all_of(observation.classes, [](const auto& rank_class) {
     return rank_class.evidence.threads.front().wait.kind == evidence::WaitKind::kSignal;
   });
-  return {diagnosis::diagnose_job(observation, format_set), observation.sample_count, observation.duration,
-          awaits_only_signals};
+  JobDiagnosis result{diagnosis::diagnose_job(observation, format_set), observation.sample_count,
+                      observation.duration, awaits_only_signals};
+  result.uses_gpus = std::ranges::any_of(observation.classes, [](const auto& rank_class) {
+    return rank_class.evidence.threads.front().hidden_waker == evidence::HiddenWaker::kDevice;
+  });
+  if (result.verdict != diagnosis::Verdict::kStalled) nccl_communications_.clear();
+  return result;
 }
 
 Result<JobDiagnosis> finish_diagnosis(JobObserver& observer, const Options& options, RankNames& rank_names) {

@@ -38,7 +38,7 @@ class JobObserver {
 
   diagnosis::Observation parse_observation(RankNames& rank_names) const;
   // Returns no class if the file cannot be read: the suspects then rest on the stacks alone.
-  std::vector<diagnosis::CommunicationClass> read_communications(RankNames& rank_names) const;
+  std::vector<diagnosis::CommunicationClass> read_communications(RankNames& rank_names);
   // Looks for new processes of the absent ranks, as when a script runs programs in turn. Returns whether each
   // of `exited_ranks` is known to have none.
   bool confirm_exits(const RangeSet& exited_ranks);
@@ -50,6 +50,8 @@ class JobObserver {
   RangeSet exited_ranks_;                       // Before the open.
   std::vector<std::string> first_exited_sets_;  // The members that the first sample reported as exited.
   std::string recording_;
+  // A query of NCCL's RAS service reaches every process of the job, so one serves as long as the stall lasts.
+  std::vector<diagnosis::CommunicationClass> nccl_communications_;
   bool is_outdated_ = false;
   uint32_t sample_count_ = 0;
   TimePoint first_sample_time_;

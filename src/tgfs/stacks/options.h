@@ -43,6 +43,8 @@ struct Options {
   bool shows_children = false;
   bool merges_by_name = false;
   bool stops_job = false;
+  // Adds the first suspect's kernel. It is off because the debugger stops that rank (journal/gpu-jobs.md).
+  bool shows_gpu_frames = false;
   std::string evidence_path;                  // Gets the input of the diagnosis.
   std::string load_path;                      // A saved report to show instead of a job.
   std::string compare_path;                   // An earlier report.

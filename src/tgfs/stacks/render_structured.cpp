@@ -42,6 +42,8 @@ Json describe_diagnosis(const Report& report) {
   Json suspects = Json::array();
   for (const diagnosis::Suspect& suspect : diagnosis.suspects) {
     suspects.push_back(describe_ranks(report, suspect.ranks, diagnosis.find_representative(suspect)));
+    suspects.back()["hosts"] = suspect.hosts;
+    suspects.back()["devices"] = suspect.devices;
     suspects.back()["reason"] = suspect.reason;
     suspects.back()["frames"] = suspect.frames;
   }
@@ -56,6 +58,11 @@ Json describe_diagnosis(const Report& report) {
           {"sample_count", diagnosis.sample_count},
           {"observed_ms", std::chrono::duration_cast<std::chrono::milliseconds>(diagnosis.duration).count()},
           {"suspects", std::move(suspects)},
+          {"suspect_members", report.rank_names.format_set(diagnosis.suspect_ranks)},
+          {"hosts", diagnosis.hosts},
+          {"has_shared_host", diagnosis.has_shared_host},
+          {"shared_communicator", report.rank_names.format_set(diagnosis.shared_communicator)},
+          {"connections", describe_remarks(report, diagnosis.connections)},
           {"waits", std::move(waits)},
           {"other_activity", describe_remarks(report, diagnosis.other_activity)},
           {"unobserved", describe_remarks(report, diagnosis.unobserved)}};

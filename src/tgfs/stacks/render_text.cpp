@@ -115,12 +115,27 @@ class TextRenderer {
       append_line(fmt::format("\nSuspect {}  {}", ++number, format_ranks(suspect.ranks)));
       append_line("  " + apply_color(escape_control_characters(suspect.reason), kBold, style_));
       append_representative("  ", diagnosis.find_representative(suspect));
+      for (const std::string& device : suspect.devices) append_line("  " + escape_control_characters(device));
       for (const std::string& frame : suspect.frames)
         append_line("    " + format_frame(escape_control_characters(frame)));
     }
+    append_hosts(diagnosis);
+    append_remarks("Connections that are not established", diagnosis.connections);
     append_remarks("Other activity", diagnosis.other_activity);
     append_remarks("Not observed", diagnosis.unobserved);
     append_line("");
+  }
+
+  void append_hosts(const JobDiagnosis& diagnosis) {
+    if (diagnosis.hosts.empty()) return;
+    append_line("\nHosts of the suspects: " +
+                apply_color(escape_control_characters(diagnosis.hosts), kBold, style_));
+    const std::string ranks = format_ranks(diagnosis.suspect_ranks);
+    if (diagnosis.has_shared_host) append_line(fmt::format("  {}  share this host", ranks));
+    if (!diagnosis.shared_communicator.empty()) {
+      append_line(fmt::format("  {}  share a communicator of {}", ranks,
+                              format_ranks(diagnosis.shared_communicator)));
+    }
   }
 
   void append_remarks(std::string_view heading, std::span<const diagnosis::Remark> remarks) {

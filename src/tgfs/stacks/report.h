@@ -29,6 +29,9 @@ struct JobDiagnosis : diagnosis::Diagnosis {
   uint32_t sample_count = 0;
   Duration duration{};
   bool awaits_only_signals = false;  // In the main thread of each rank, as `sleep infinity` does.
+  bool uses_gpus = false;
+  std::string hosts;                                   // The node set of `suspect_ranks`.
+  bool has_shared_host = false;                        // These are several ranks on one host.
   std::map<uint64_t, Representative> representatives;  // By the lowest rank of a suspect.
 
   std::optional<Representative> find_representative(const diagnosis::Suspect& suspect) const {

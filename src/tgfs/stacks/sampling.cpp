@@ -11,6 +11,8 @@
 #include "tgfs/stacks/ambiguous_ranks.h"
 #include "tgfs/stacks/job_observer.h"
 #include "tgfs/stacks/sample_merger.h"
+#include "tgfs/stacks/suspect_devices.h"
+#include "tgfs/stacks/suspect_hosts.h"
 
 namespace tgfs::stacks {
 namespace {
@@ -57,6 +59,19 @@ void find_representatives(client::Session& session, const Options& options, clie
       if (stack_class.ranks.front() == member) stack_class.representative = representative;
     }
   }
+}
+
+void complete_suspects(client::Session& session, Options options, client::File& stacks, Report& report) {
+  find_suspect_hosts(stacks, report);
+  if (report.diagnosis->suspects.empty()) return;
+  diagnosis::Suspect& suspect = report.diagnosis->suspects.front();
+  if (!report.diagnosis->find_representative(suspect)) return;
+  const RangeSet rank = RangeSet::from_value(suspect.ranks.front());
+  if (report.diagnosis->uses_gpus)
+    describe_devices(session, select_ranks(stacks, options, report.rank_names, rank), suspect);
+  options.timeout = "2m";  // The debugger loads every kernel of the process.
+  if (options.shows_gpu_frames)
+    append_kernel_frames(session, select_ranks(stacks, options, report.rank_names, rank), suspect);
 }
 
 }  // namespace
@@ -145,6 +160,7 @@ void complete_report(client::Session& session, const Options& options, client::F
   }
   if (options.format != "dot" && options.format != "folded")
     find_representatives(session, options, file, report);
+  if (report.diagnosis) complete_suspects(session, options, file, report);
 }
 
 }  // namespace tgfs::stacks

@@ -55,10 +55,17 @@ JobDiagnosis parse_diagnosis(Report& report, const Json& document) {
   result.verdict = parse_verdict(document.at("verdict"));
   result.other_activity = parse_remarks(report, document.value("other_activity", Json::array()));
   result.unobserved = parse_remarks(report, document.value("unobserved", Json::array()));
+  result.connections = parse_remarks(report, document.value("connections", Json::array()));
+  result.suspect_ranks = parse_ranks(report, document.value("suspect_members", ""));
+  result.hosts = document.value("hosts", "");
+  result.has_shared_host = document.value("has_shared_host", false);
+  result.shared_communicator = parse_ranks(report, document.value("shared_communicator", ""));
   for (const Json& item : document.at("suspects")) {
     const RangeSet ranks = parse_ranks(report, item.at("members"));
     if (ranks.empty()) throw std::runtime_error("a suspect has no members");
     diagnosis::Suspect& suspect = result.suspects.emplace_back(diagnosis::Suspect{ranks});
+    suspect.hosts = item.value("hosts", "");
+    suspect.devices = item.value("devices", std::vector<std::string>());
     item.at("reason").get_to(suspect.reason);
     item.at("frames").get_to(suspect.frames);
     if (const auto process = parse_representative(item.at("representative")))

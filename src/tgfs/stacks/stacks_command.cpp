@@ -235,6 +235,8 @@ void tgfs::add_diagnose_command(CommandLine& command_line) {
   CLI::App& command = stacks::add_job_command(
       command_line, "diagnose", "Tells whether a job is hung or stalled, and which ranks cause it.", options);
   command.remove_option(command.get_option("--stop"));
+  command.add_flag("--gpu-frames", options->shows_gpu_frames,
+                   "Adds the first suspect's kernel, from cuda-gdb. That stops the rank for seconds.");
   add_text_option(command, "--save-evidence", "FILE", options->evidence_path,
                   "Saves the input of the diagnosis, for the report of a wrong verdict.");
   command.get_option("--samples")

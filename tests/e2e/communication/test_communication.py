@@ -67,6 +67,7 @@ def start_job(directory, transport, source, *arguments, options=()):
 
 def summarize(text):
     """Return the pending count and a line for each operation, without contexts, which differ by library."""
+    text = text.partition("process_group: ")[0]
     header, *operations = re.sub(r"(?m)^  (member_count|unknown): .*\n|\S+(?=@)", "", text).split(
         "operation: "
     )
@@ -254,7 +255,10 @@ def test_torch_process_groups(session):
         "1": ["unknown", "collective broadcast @1 1,3 3 1"],
         "3": ["unknown", "receive world 0-3 -1 9 unknown"],
     }
-    assert "total_collective_count: 4\n" in wait_for_classes(session, expected)["1"]
+    text = wait_for_classes(session, expected)["1"]
+    assert "total_collective_count: 4\n" in text
+    counters = re.findall(r"process_group: Gloo\n  member_count: (.*)\n  member_stride: (.*)\n.*: (.*)", text)
+    assert counters == [("4", "1", "3"), ("2", "2", "1")]
 
 
 @run_in_pid_namespace
@@ -283,3 +287,23 @@ def test_simulated_operations_follow_the_stack(session, tmp_path):
         "5": ["0"],
         "6": ["unknown"],
     }
+
+
+def test_simulated_lagging_rank_gives_its_host(session, tmp_path):
+    def make_stack(ranks, host_count, cross_count):
+        groups = [
+            {"member_count": 4, "collective_count": host_count},
+            {"member_count": 8, "member_stride": 4, "collective_count": cross_count},
+        ]
+        return {"ranks": ranks, "frames": ["main", "cudaStreamSynchronize"], "process_groups": groups}
+
+    stacks = [make_stack("13", 17, 9), make_stack("12,14-15", 18, 9), make_stack("others", 20, 10)]
+    job = {"name": "job", "rank_count": 32, "placement": "block", "stacks": stacks}
+    (tmp_path / "workload.json").write_text(json.dumps({"node_count": 8, "jobs": [job]}))
+    session.start("--workload", tmp_path / "workload.json", mount=False)
+    diagnosis = session.run_json("diagnose", "--samples", "2", "--format", "json")["diagnosis"]
+    assert (diagnosis["verdict"], diagnosis["suspect_members"], diagnosis["hosts"]) == (
+        "stalled",
+        "13",
+        "sim3",
+    )

@@ -74,6 +74,10 @@ def test_report_of_a_release_opens_whole(session, release):
     if "diagnosis" in saved:
         for key in {"waits", "other_activity", "unobserved"} - saved["diagnosis"].keys():
             assert loaded["diagnosis"].pop(key) == []
+        for key in ("suspect_members", "hosts", "has_shared_host", "shared_communicator", "connections"):
+            assert not loaded["diagnosis"].pop(key)
+        for suspect in loaded["diagnosis"]["suspects"]:
+            assert (suspect.pop("hosts"), suspect.pop("devices")) == ("", [])
     assert {key: loaded[key] for key in saved} == saved
 
 

@@ -181,6 +181,8 @@ std::string EvidenceReader::finish_round(QueryContext& queries) {
       evidence::Evidence child_evidence = child->second->finish_round(queries);
       evidence.unlisted_work =
           std::max({evidence.unlisted_work, child_evidence.unlisted_work, child_evidence.traffic});
+      if (evidence.unanswered_address.empty())
+        evidence.unanswered_address = child_evidence.unanswered_address;
       threads = std::move(child_evidence.threads);
     }
     for (evidence::Thread& thread : threads) {

@@ -26,6 +26,8 @@ constexpr uint32_t kMinWordChangeCount = 3;
 constexpr size_t kMaxFileCount = 64;  // Whose offsets are read.
 // Short-lived threads and children compute if they use this part of one CPU. A monitor's commands use less.
 constexpr int kMinExitedCpuPercent = 10;
+// A process that runs kernels through CUDA or HIP has one of them open.
+constexpr std::array kDeviceFiles{"/dev/nvidia-uvm", "/dev/kfd"};
 
 ThreadCounters read_thread_counters(const Process& process, pid_t thread_id) {
   const std::string io = process.read_thread_file(thread_id, "io").value_or("");
@@ -93,12 +95,14 @@ Status ProcessObserver::start_round(const Process& process, const EvidenceSource
 void ProcessObserver::count_descriptor_bytes(const EvidenceSources& sources) {
   std::map<std::string, uint64_t> byte_counts;
   size_t file_count = 0;
+  const std::set<std::string> earlier_addresses = std::exchange(connecting_addresses_, {});
   for (const auto& [link, descriptor] : descriptors_) {
     if (link.starts_with("socket:")) {
       const auto sockets = sources.get_sockets();
       const auto socket = sockets->find(link);
       if (socket == sockets->end()) continue;
       byte_counts[link] = socket->second.byte_count;
+      if (socket->second.is_connecting) connecting_addresses_.insert(socket->second.peer_address);
       // TCP retransmits these bytes during an outage, and their arrival may end a wait of the peer.
       if (socket->second.has_unacknowledged_data && round_count_ > 1) ++moved_byte_count_;
     } else if (link.starts_with('/') && descriptor.number > STDERR_FILENO && file_count++ < kMaxFileCount) {
@@ -110,6 +114,8 @@ void ProcessObserver::count_descriptor_bytes(const EvidenceSources& sources) {
   }
   for (const auto& [link, previous_count] : std::exchange(descriptor_byte_counts_, byte_counts))
     moved_byte_count_ += std::max(byte_counts[link], previous_count) - previous_count;
+  const auto address = std::ranges::find_first_of(connecting_addresses_, earlier_addresses);
+  unanswered_address_ = address == connecting_addresses_.end() ? "" : *address;
 }
 
 void ProcessObserver::count_exited_work(const Process& process) {
@@ -273,7 +279,7 @@ evidence::Thread ProcessObserver::describe_thread(const ObservedThread& observed
 }
 
 evidence::Evidence ProcessObserver::describe_process() const {
-  evidence::Evidence evidence;
+  evidence::Evidence evidence{.unanswered_address = unanswered_address_};
   if (round_count_ == 0) return evidence;
   std::set<int64_t> awaited_indexes;
   std::set<uint32_t> service_indexes;
@@ -299,6 +305,8 @@ evidence::Evidence ProcessObserver::describe_process() const {
   });
   if (has_timer_ || has_hidden_thread)
     evidence.threads.front().hidden_waker = has_timer_ ? HiddenWaker::kTimer : HiddenWaker::kThread;
+  if (std::ranges::any_of(kDeviceFiles, [&](const char* path) { return descriptors_.contains(path); }))
+    evidence.threads.front().hidden_waker = HiddenWaker::kDevice;
 
   if (has_reaped_child_ || has_new_thread_ || exited_cpu_time_ > Duration()) {
     // The times of children are known in ticks of 10 ms.

@@ -58,6 +58,8 @@ class ProcessObserver {
   DescriptorTable descriptors_;
   std::map<std::string, uint64_t> descriptor_byte_counts_;  // By link: a socket's bytes, or a file's offset.
   uint64_t moved_byte_count_ = 0;                           // Their growth.
+  std::set<std::string> connecting_addresses_;              // Of the last round.
+  std::string unanswered_address_;                          // One of them that the round before also had.
   // The kernel keeps the CPU time of exited threads and of reaped children in the process's totals.
   Duration first_exited_cpu_time_ = Duration::max();  // An upper bound.
   Duration exited_cpu_time_{};                        // A lower bound of its growth.

@@ -20,6 +20,7 @@ namespace tgfs::process {
 namespace {
 
 // From the kernel's tcp_states.h, which is not exported. Unix sockets use the same values.
+constexpr uint32_t kSynSentState = 2;
 constexpr uint32_t kTimeWaitState = 6;
 constexpr uint32_t kListenState = 10;
 constexpr uint32_t kLiveStates = ~(1U << kTimeWaitState);
@@ -78,7 +79,10 @@ void add_tcp_sockets(SocketTable& table) {
               .peer_address = port < kFirstEphemeralPort ? fmt::format("{}:{}", host, port) : host,
               .byte_count = counters.tcpi_bytes_received + counters.tcpi_bytes_acked,
               .is_listening = is_listening,
-              .has_unacknowledged_data = !is_listening && reply.idiag_wqueue > 0};
+              .is_connecting = reply.idiag_state == kSynSentState,
+              .has_unacknowledged_data = !is_listening && reply.idiag_wqueue > 0,
+              .local_host = local.first,
+              .local_port = local.second};
         });
   }
   for (const auto& [endpoints, inode] : inodes) {

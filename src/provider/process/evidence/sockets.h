@@ -12,9 +12,12 @@ struct SocketInfo {
   uint64_t peer_inode = 0;   // 0 if the peer is remote, or has not accepted the connection.
   uint64_t byte_count = 0;   // Received, or sent and acknowledged.
   bool is_listening = false;
+  bool is_connecting = false;
   bool is_peer_remote = false;
   bool has_unacknowledged_data = false;
   uint64_t unread_byte_count = 0;  // Of a connected Unix socket.
+  std::string local_host;          // Of a TCP socket, in numeric form.
+  uint16_t local_port = 0;
 };
 
 using SocketTable = std::unordered_map<std::string, SocketInfo>;  // By link.

@@ -80,7 +80,7 @@ std::optional<evidence::Call> find_call(const ThreadSample& sample, size_t progr
   auto call = evidence::find_waiting_call(sample.lines, program_line_count);
   if (!call) return call;
   const std::span frames = std::span(sample.frames).subspan(sample.frame_indexes[call->frame_index]);
-  if (sample.has_shared_mpi_library) {
+  if (sample.has_shared_mpi_library && !call->awaits_device) {
     const auto innermost = std::find_if(frames.rbegin(), frames.rend(), [](const FrameSample& frame) {
       return frame.is_mpi_library ||
              (frame.origin == CodeOrigin::kProgram && (frame.frame.file || frame.is_interpreted));
@@ -307,9 +307,10 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
     thread.frames.back() = std::string(evidence::get_function_name(thread.frames.back()));
     // How the library waits for other ranks differs from sample to sample.
     const WaitKind kind = thread.wait.kind;
-    if (kind != WaitKind::kStopped && kind != WaitKind::kFile && kind != WaitKind::kFileLock)
-      thread.wait = {};
-    if (!is_poll && sample.wait.timeout_ms > kMaxPollingSleepMs)
+    const bool awaits_file = !call->awaits_device && (kind == WaitKind::kFile || kind == WaitKind::kFileLock);
+    if (kind != WaitKind::kStopped && !awaits_file) thread.wait = {};
+    if (call->awaits_device) transfer_round_count_ = 0;  // The driver wakes in its wait for a device file.
+    if (!is_poll && !call->awaits_device && sample.wait.timeout_ms > kMaxPollingSleepMs)
       thread.wait.timeout_ms = sample.wait.timeout_ms;
   }
 

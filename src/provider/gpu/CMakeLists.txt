@@ -1,0 +1,1 @@
+tgfs_add_module(gpu tgfs_common ${CMAKE_DL_LIBS})

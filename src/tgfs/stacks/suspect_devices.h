@@ -1,0 +1,16 @@
+// The GPUs of a diagnosis's suspects.
+#pragma once
+
+#include "tgfs/stacks/report.h"
+
+namespace tgfs::stacks {
+
+// Describes the GPUs of `suspect`'s lowest rank, whose directory is `selection`. A failure becomes the
+// description, because a driver that does not respond is itself a finding.
+void describe_devices(client::Session& session, const std::string& selection, diagnosis::Suspect& suspect);
+
+// Appends `[GPU]` and the frames of that rank's kernel, which stops the rank for seconds.
+void append_kernel_frames(client::Session& session, const std::string& selection,
+                          diagnosis::Suspect& suspect);
+
+}  // namespace tgfs::stacks
