@@ -1,6 +1,8 @@
 // Corrupts the memory of a valid interpreter, and runs every reader on it.
 #include "../unit/provider/python/fake_process.h"
 #include "fuzz_target.h"
+#include "provider/python/bindings.h"
+#include "provider/python/expression_value.h"
 #include "provider/python/line_table.h"
 #include "provider/python/runtime.h"
 #include "provider/python/state_leaves.h"
@@ -34,8 +36,14 @@ void run_readers(FakeProcess& process) {
     require_property(stack->frames.size() <= kMaxFrameCount, "the frame count is bounded");
     require_property(read_variables(reader, *stack, 0).size() <= kMaxVariableCount,
                      "the variable count is bounded");
-    find_global_variable(reader, *stack, find_main_interpreter(process.interpreter, process),
-                         "__name__.real");
+    evaluate_expression(reader, *stack, find_main_interpreter(process.interpreter, process),
+                        values::make_global_path("__name__.real"), values::Form::kLine);
+    if (!stack->frames.empty()) {
+      for (const Attribute& local : read_locals(reader, stack->frames.back()).variables) {
+        for (const auto form : {values::Form::kLeaves, values::Form::kSummary})
+          std::ignore = evaluate_steps(reader, local.value, {}, form);
+      }
+    }
     for (const Frame& frame : stack->frames)
       require_property(read_state_leaves(reader, frame).size() <= kMaxStateLeafCount,
                        "the leaf count is bounded");

@@ -9,6 +9,7 @@
 #include "provider/process/capture/loaded_files.h"
 #include "provider/process/capture/stack_read.h"
 #include "provider/process/communication.h"
+#include "provider/process/expression_files.h"
 #include "provider/process/facts.h"
 #include "provider/process/variables.h"
 
@@ -20,14 +21,13 @@ using enum symbols::FrameStyle;
 using enum ThreadSelection;
 
 constexpr std::string_view kChildrenName = "children";
-constexpr std::string_view kGlobalsName = "globals";
 constexpr std::string_view kThreadsName = "threads";
 
 enum class Content : uint8_t {
   kCommunication,
   kControl,
   kEvidence,
-  kGlobal,
+  kExpression,
   kGpus,
   kKernelStack,
   kLoadedFiles,
@@ -46,20 +46,23 @@ struct FileType {
   Content content;
   StackFormat stack_format;
   Result<std::string> (*read_text)(const Process&) = nullptr;
+  values::Form form = values::Form::kLine;  // Of kExpression.
 
   // Whether `threads/N/` has such a file too.
   bool describes_thread() const {
     return (content == Content::kStacks && stack_format.selection == kMain) ||
-           content == Content::kRegisters || content == Content::kStatus || content == Content::kVariables;
+           content == Content::kRegisters || content == Content::kStatus || content == Content::kVariables ||
+           (content == Content::kExpression && form != values::Form::kLine);
   }
   Attributes get_attributes() const {
+    if (content == Content::kExpression) return kDirectoryAttributes;
     return content == Content::kControl ? kWritableFileAttributes : kReadOnlyFileAttributes;
   }
 };
 
-constexpr FileType kGlobalType{kGlobalsName, Content::kGlobal};
 // It is not listed, so that no recursive read attaches a debugger.
 constexpr FileType kKernelStackType{"gpu_stack", Content::kKernelStack};
+// An entry with kExpression is a directory of such files.
 constexpr auto kFileTypes = std::to_array<FileType>({
     {"affinity", Content::kText, {}, read_affinity},
     {"cmdline", Content::kText, {}, read_command_line},
@@ -68,6 +71,7 @@ constexpr auto kFileTypes = std::to_array<FileType>({
     {"descriptors", Content::kText, {}, read_descriptors},
     {"environment", Content::kText, {}, read_environment},
     {"evidence", Content::kEvidence},
+    {"globals", Content::kExpression},
     {"gpu", Content::kGpus},
     {"limits", Content::kText, {}, read_limits},
     {"maps", Content::kLoadedFiles},
@@ -82,8 +86,10 @@ constexpr auto kFileTypes = std::to_array<FileType>({
     {"stack", Content::kStacks, {kMain, kFunction}},
     {"stack_source", Content::kStacks, {kMain, kSource}},
     {"status", Content::kStatus},
+    {"summaries", Content::kExpression, {}, nullptr, values::Form::kSummary},
     {"thread_stacks", Content::kStacks, {kAll, kFunction}},
     {"thread_stacks_source", Content::kStacks, {kAll, kSource}},
+    {"values", Content::kExpression, {}, nullptr, values::Form::kLeaves},
     {"variables", Content::kVariables},
     {"wait", Content::kWaits},
 });
@@ -115,10 +121,15 @@ class ProcessEntry : public Entry {
     return state_->scanner.check_rank(*process_, rank_evidence_, blocking, needs_new_scan);
   }
 
-  // Each file has its own key, so a read that hangs holds up neither `ctl` nor the other files. All of
-  // `globals/` shares one, which bounds the threads that its names can block.
-  uint64_t make_call_key(std::string_view path) const {
-    return compute_digest(path.starts_with(kGlobalsName) ? kGlobalsName : path).low + process_->get_key() +
+  // Each file has its own key, so a read that hangs holds up neither `ctl` nor the other files. All files of
+  // a directory of expressions share one, which bounds the threads that its names can block.
+  uint64_t make_call_key(std::span<const std::string> path) const {
+    const auto* type = std::ranges::find(kFileTypes, path.empty() ? "" : path.front(), &FileType::name);
+    return type != kFileTypes.end() ? make_call_key(type->name)
+                                    : make_call_key(fmt::to_string(fmt::join(path, "/")));
+  }
+  uint64_t make_call_key(std::string_view name) const {
+    return compute_digest(name).low + process_->get_key() +
            (thread_ ? std::rotl<uint64_t>(thread_->id, 40) : 0);
   }
 
@@ -132,13 +143,15 @@ class ProcessEntry : public Entry {
 
 class ProcessFile : public ProcessEntry {
  public:
-  ProcessFile(const ProcessEntry& directory, const FileType& type, std::string_view global_name = {})
+  ProcessFile(const ProcessEntry& directory, const FileType& type, std::string_view expression = {})
       : ProcessEntry(directory),
         type_(type),
-        global_name_(global_name),
+        expression_(expression),
         evidence_(type.content == Content::kEvidence ? std::make_shared<EvidenceReader>() : nullptr) {}
 
-  Attributes get_attributes() const override { return type_.get_attributes(); }
+  Attributes get_attributes() const override {
+    return type_.content == Content::kExpression ? kReadOnlyFileAttributes : type_.get_attributes();
+  }
   // A later open may find another thread at the index.
   bool is_shareable() const override { return !evidence_ && !thread_; }
   uint64_t get_call_key(std::span<const std::string> /*relative_path*/) const override {
@@ -168,7 +181,7 @@ class ProcessFile : public ProcessEntry {
     if (blocking == Blocking::kForbidden) return make_would_block_error();
     return state_->scanner.list_descendants(*process_).map([&](const std::vector<ProcessPointer>& children) {
       for (const ProcessPointer& child : children)
-        files.push_back(std::make_shared<ProcessFile>(ProcessEntry(state_, child), type_, global_name_));
+        files.push_back(std::make_shared<ProcessFile>(ProcessEntry(state_, child), type_, expression_));
     });
   }
 
@@ -219,8 +232,9 @@ class ProcessFile : public ProcessEntry {
         break;
       case Content::kEvidence:
         return evidence_->read_evidence(process, state_->get_evidence_sources(), range, queries);
-      case Content::kGlobal:
-        return read_global_variable({process_, get_modules(), range}, global_name_, queries);
+      case Content::kExpression:
+        return read_expression({process_, get_modules(), range, get_thread()}, expression_, type_.form,
+                               queries);
       case Content::kGpus:
         return state_->gpus.read_devices(process, queries.get_times()).map(select_text);
       case Content::kKernelStack:
@@ -269,7 +283,7 @@ class ProcessFile : public ProcessEntry {
   }
 
   const FileType& type_;
-  std::string global_name_;
+  std::string expression_;
   std::shared_ptr<EvidenceReader> evidence_;  // Only of `evidence`, which remembers its earlier reads.
 };
 
@@ -293,18 +307,27 @@ class EventFile : public ProcessEntry {
 };
 
 // Has a file of every name and lists none, so that only a read examines the process.
-class GlobalsDirectory : public ProcessEntry {
+class ExpressionDirectory : public ProcessEntry {
  public:
-  explicit GlobalsDirectory(const ProcessEntry& directory) : ProcessEntry(directory) {}
+  ExpressionDirectory(const ProcessEntry& directory, const FileType& type)
+      : ProcessEntry(directory), type_(type) {}
 
   uint64_t get_call_key(std::span<const std::string> /*relative_path*/) const override {
-    return make_call_key(kGlobalsName);
+    return make_call_key(type_.name);
   }
   Result<EntryPointer> find_child(std::string_view name, Blocking /*blocking*/) override {
-    return std::make_shared<ProcessFile>(*this, kGlobalType, name);
+    return std::make_shared<ProcessFile>(*this, type_, name);
   }
   Result<Listing> list_children(Blocking /*blocking*/) override { return Listing(); }
+
+ private:
+  const FileType& type_;
 };
+
+EntryPointer make_child(const ProcessEntry& directory, const FileType& type) {
+  if (type.content == Content::kExpression) return std::make_shared<ExpressionDirectory>(directory, type);
+  return std::make_shared<ProcessFile>(directory, type);
+}
 
 class ThreadDirectory : public ProcessEntry {
  public:
@@ -313,13 +336,13 @@ class ThreadDirectory : public ProcessEntry {
   }
 
   uint64_t get_call_key(std::span<const std::string> relative_path) const override {
-    return make_call_key(fmt::to_string(fmt::join(relative_path, "/")));
+    return make_call_key(relative_path);
   }
 
   Result<EntryPointer> find_child(std::string_view name, Blocking /*blocking*/) override {
     const auto* type = std::ranges::find(kFileTypes, name, &FileType::name);
     if (type == kFileTypes.end() || !type->describes_thread()) return make_not_found_error(name);
-    return std::make_shared<ProcessFile>(*this, *type);
+    return make_child(*this, *type);
   }
 
   Result<Listing> list_children(Blocking /*blocking*/) override {
@@ -370,12 +393,11 @@ class ProcessDirectory : public ProcessEntry {
   }
 
   uint64_t get_call_key(std::span<const std::string> relative_path) const override {
-    return make_call_key(fmt::to_string(fmt::join(relative_path, "/")));
+    return make_call_key(relative_path);
   }
 
   Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override {
     if (has_children_directory_ && name == kChildrenName) return open_children_directory(blocking);
-    if (name == kGlobalsName) return std::make_shared<GlobalsDirectory>(*this);
     if (name == kKernelStackType.name) return std::make_shared<ProcessFile>(*this, kKernelStackType);
     if (name == kThreadsName) return open_threads_directory(blocking);
     if (name == kEventsFileName) {
@@ -386,12 +408,11 @@ class ProcessDirectory : public ProcessEntry {
     }
     const auto* type = std::ranges::find(kFileTypes, name, &FileType::name);
     if (type == kFileTypes.end()) return make_not_found_error(name);
-    return std::make_shared<ProcessFile>(*this, *type);
+    return make_child(*this, *type);
   }
 
   Result<Listing> list_children(Blocking /*blocking*/) override {
-    Listing entries{{std::string(kGlobalsName), kDirectoryAttributes},
-                    {std::string(kThreadsName), kDirectoryAttributes}};
+    Listing entries{{std::string(kThreadsName), kDirectoryAttributes}};
     entries.push_back({std::string(kEventsFileName), kReadOnlyFileAttributes});
     if (has_children_directory_) entries.push_back({std::string(kChildrenName), kDirectoryAttributes});
     for (const FileType& type : kFileTypes)

@@ -1,4 +1,4 @@
-// The contents of `variables` and of `globals/NAME`.
+// The content of `variables`.
 #pragma once
 
 #include "provider/entry/file_query.h"
@@ -21,8 +21,5 @@ Result<Bytes> read_until_answered(const ProcessPointer& process, QueryContext& q
 // Returns a line `FUNCTION.NAME: VALUE` for each argument and local variable of the thread's frames.
 // A Python process first has a line `NAME: VALUE` for each global of the main script, and its Python frames.
 Result<Bytes> read_variables(const VariableRead& read, QueryContext& queries);
-
-// Returns the value on one line, or ENOENT. A Python global hides a native one.
-Result<Bytes> read_global_variable(const VariableRead& read, const std::string& name, QueryContext& queries);
 
 }  // namespace tgfs::process

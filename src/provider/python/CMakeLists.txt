@@ -1,1 +1,1 @@
-tgfs_add_module(python tgfs_unwind)
+tgfs_add_module(python tgfs_unwind tgfs_values)

@@ -1,8 +1,7 @@
 #include "provider/python/values.h"
 
-#include <cmath>
-
 #include "base/common/text.h"
+#include "provider/values/number.h"
 
 namespace tgfs::python {
 namespace {
@@ -77,11 +76,9 @@ std::string format_value(const Value& value) {
       return value.integer == 0 ? "False" : "True";
     case Kind::kInteger:
       return fmt::format("{}", value.integer);
-    case Kind::kFloat: {
-      if (std::isnan(value.real)) return "nan";
-      std::string text = fmt::format("{}", value.real);
-      return text.find_first_of(".en") == std::string::npos ? text + ".0" : text;
-    }
+    case Kind::kFloat:
+      return values::format_number({values::NumberType::Kind::kFloat, sizeof value.real},
+                                   values::get_bytes(value.real), values::Notation::kPython);
     case Kind::kString:
       return quote_json(value.text);
     case Kind::kSized:

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <unordered_set>
 
-#include "base/common/lines.h"
-#include "provider/python/attribute_lookup.h"
+#include "provider/python/bindings.h"
+#include "provider/python/expression_value.h"
 #include "provider/python/values.h"
 
 namespace tgfs::python {
@@ -67,22 +67,40 @@ std::vector<Variable> read_variables(ObjectReader& reader, const Stack& stack, u
   return variables;
 }
 
-std::optional<Global> find_global_variable(ObjectReader& reader, const Stack& stack,
-                                           uint64_t interpreter_state, std::string_view path) {
-  std::vector<std::string_view> names = split_fields(path, '.');
-  if (names.size() > 1 && is_script_name(names.front())) names.erase(names.begin());
-  if (names.empty()) return std::nullopt;
-  uint64_t object = find_value(list_script_globals(reader, stack, interpreter_state), names.front());
+std::optional<Lookup> evaluate_expression(ObjectReader& reader, const Stack& stack,
+                                          uint64_t interpreter_state, const values::Expression& expression,
+                                          values::Form form) {
+  std::span<const values::Step> steps = expression.steps;
+  const std::span<const Frame> frames = expression.is_global ? std::span<const Frame>() : stack.frames;
+  for (size_t index = frames.size(); index-- > 0;) {
+    const Frame& frame = frames[index];
+    for (const Attribute& local : read_locals(reader, frame).variables) {
+      const std::string name = fmt::format("{}.{}", frame.code->name, local.name);
+      if (const size_t count = match_local_name(expression, name, /*ignores_case=*/false))
+        return Lookup{evaluate_steps(reader, local.value, steps.subspan(count), form)};
+    }
+  }
+  const bool has_script_name = expression.count_leading_names() > 1 && is_script_name(steps.front().text);
+  if (has_script_name) steps = steps.subspan(1);
+  const std::string& name = steps.front().text;
+  uint64_t object = find_value(list_script_globals(reader, stack, interpreter_state), name);
+  std::unordered_set<std::string_view> visited_files;
+  for (size_t index = frames.size(); index-- > 0 && object == 0 && !has_script_name;) {
+    if (visited_files.insert(frames[index].code->file).second)
+      object = find_value(read_names(reader, list_globals(reader, frames[index])), name);
+  }
   const bool is_in_module = object == 0;
   // A package has each imported submodule as an attribute.
-  if (is_in_module) object = find_module(reader, interpreter_state, names.front());
-  for (size_t index = 1; index < names.size() && object != 0; ++index)
-    object = find_attribute(reader, object, names[index]);
+  if (is_in_module) object = find_module(reader, interpreter_state, name);
   if (object == 0 && reader.has_omitted_objects())
-    return Global{
-        make_error(E2BIG, "{} is not among the first {} entries of its dictionary", path, kMaxMemberCount)};
+    return Lookup{
+        make_error(E2BIG, "{} is not among the first {} entries of its dictionary", name, kMaxMemberCount)};
   if (object == 0) return std::nullopt;
-  return Global{format_value(read_value(reader, object)), is_in_module};
+  Lookup lookup{evaluate_steps(reader, object, steps.subspan(1), form), is_in_module};
+  // The native code may have the whole path.
+  if (form == values::Form::kLine && !lookup.value && lookup.value.error().code == ENOENT)
+    return std::nullopt;
+  return lookup;
 }
 
 }  // namespace tgfs::python

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "provider/python/frames.h"
+#include "provider/values/evaluation.h"
 
 namespace tgfs::python {
 
@@ -16,14 +17,15 @@ inline constexpr size_t kMaxVariableCount = 8192;
 // arguments and locals of each frame as `FUNCTION.NAME`, outermost first. Stops at kMaxVariableCount.
 std::vector<Variable> read_variables(ObjectReader& reader, const Stack& stack, uint64_t interpreter_state);
 
-struct Global {
-  Result<std::string> value;
-  bool is_in_module = false;  // The path starts with a module that is no global of the main script.
+struct Lookup {
+  Result<values::Evaluation> value;
+  bool is_in_module = false;  // The expression starts with a module that is no global of the main script.
 };
 
-// `path` is a global of the main script or `MODULE.NAME`, and may go on with `.ATTRIBUTE` or `.KEY`. `stack`
-// is the main thread's, and `interpreter_state` the PyInterpreterState that has imported the modules.
-std::optional<Global> find_global_variable(ObjectReader& reader, const Stack& stack,
-                                           uint64_t interpreter_state, std::string_view path);
+// `expression` starts with a local of `stack`, a global of the main script or of a frame's module, or a
+// module, in this order. Returns nothing if none has the name. `interpreter_state` has imported the modules.
+std::optional<Lookup> evaluate_expression(ObjectReader& reader, const Stack& stack,
+                                          uint64_t interpreter_state, const values::Expression& expression,
+                                          values::Form form);
 
 }  // namespace tgfs::python

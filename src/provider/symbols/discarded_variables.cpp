@@ -25,7 +25,7 @@ void add_extents(Dwarf_Die scope, std::multimap<uint64_t, uint64_t>& extents, in
       continue;
     Dwarf_Word size = 0;
     if (auto type = find_reference(child, DW_AT_type)) dwarf_aggregate_size(&*type, &size);
-    const VariableLocation location = read_location(child, nullptr, 0);
+    const VariableLocation location = read_location(child);
     const unwind::Expression& operations = location.expression.operations;
     if (location.kind == VariableLocation::Kind::kOptimizedOut) {
       extents.emplace(0, size);
@@ -74,7 +74,7 @@ bool is_gold_symbol_section(const ElfFile& file, const Section& section) {
 bool is_discarded_variable(const DwarfFile& file, Dwarf_Die entry, Dwarf_Die storage) {
   const std::span<const char> symbols = file.find_section(".symtab");
   const std::span<const char> strings = file.find_section(".strtab");
-  const VariableLocation location = read_location(entry, nullptr, 0);
+  const VariableLocation location = read_location(entry);
   const unwind::Expression& operations = location.expression.operations;
   if (symbols.empty() || location.kind != VariableLocation::Kind::kAddress || operations.empty() ||
       operations.front().atom != DW_OP_addr)

@@ -8,9 +8,7 @@
 
 #include "base/common/stack_formats.h"
 #include "base/common/text.h"
-#include "provider/symbols/queried_rules.h"
 #include "provider/symbols/variable_tables.h"
-#include "provider/symbols/variable_value.h"
 
 namespace tgfs::symbols {
 namespace {
@@ -119,21 +117,46 @@ void correct_frame_base(unwind::CodeMap& code_map, QueriedRules& file_rules, con
   add_pushed_size(location, body ? current->base_offset - body->base_offset : -1);
 }
 
+// Where a host has its debug information, its locals such as `count` and `result` would hide the program's.
+bool is_c_library(const unwind::LoadedFile& file) {
+  return std::ranges::any_of(std::array{"libc.so", "libc-2.", "libpthread"},
+                             [&](std::string_view prefix) { return file.get_name().starts_with(prefix); });
+}
+
 }  // namespace
 
 std::string format_variable_line(std::string_view name, std::string_view value) {
   return escape_control_characters(fmt::format("{}: {}", name, value)) + '\n';
 }
 
-std::string format_frame_variables(const InterpretedVariables& interpreted,
-                                   std::span<const unwind::Frame> frames,
-                                   std::span<const uint64_t> vector_registers, unwind::Memory& memory,
-                                   unwind::CodeMap& code_map, VariableBinder binder, QueryContext& queries) {
+FrameVariables::FrameVariables(const NativeThread& thread, VariableBinder binder, QueryContext& queries)
+    : thread_(thread), binder_(std::move(binder)), queries_(queries), file_rules_(queries) {
+  const auto mark = std::ranges::find(thread_.frames, kInferredCallersFrame, &unwind::Frame::text);
+  if (mark != thread_.frames.end()) first_proven_frame_ = &*mark + 1;
+}
+
+bool FrameVariables::is_shown(const unwind::Frame& frame) const {
+  return frame.file && !(thread_.hides_frame && thread_.hides_frame(frame));
+}
+
+Result<values::Evaluation> FrameVariables::evaluate(const unwind::Frame& frame, Variable& variable,
+                                                    const ValueRequest& request) {
+  static const unwind::Registers kNoRegisters;
+  variable.visit_locations([&](VariableLocation& location) {
+    correct_frame_base(thread_.code_map, file_rules_, frame, location);
+    binder_.bind_location(*frame.file, location);
+  });
   // The registers of an inferred caller, and the frame address that leads to it, are not proven.
-  const auto mark = std::ranges::find(frames, kInferredCallersFrame, &unwind::Frame::text);
-  const auto first_proven = mark == frames.end() ? frames.begin() : mark + 1;
-  const unwind::Registers no_registers;
-  QueriedRules file_rules(queries);
+  const bool is_proven = first_proven_frame_ == nullptr || &frame >= first_proven_frame_;
+  const bool has_frame_address = frame.frame_address != 0 && is_proven && &frame != first_proven_frame_;
+  const ValueContext context{
+      {is_proven && frame.registers ? *frame.registers : kNoRegisters, thread_.memory,
+       has_frame_address ? std::optional(frame.frame_address) : std::nullopt},
+      &frame == &thread_.frames.back() ? thread_.vector_registers : std::span<const uint64_t>()};
+  return evaluate_variable(variable, request, context);
+}
+
+std::string FrameVariables::format_variables(const InterpretedVariables& interpreted) {
   std::set<std::string_view> unread_files;
   std::string text = interpreted.text;
   bool has_omissions = interpreted.has_omissions;
@@ -141,27 +164,54 @@ std::string format_frame_variables(const InterpretedVariables& interpreted,
   const auto append_line = [&](std::string_view name, std::string_view value) {
     if (line_count++ < kMaxLineCount) text += format_variable_line(name, value);
   };
-  for (auto frame = frames.begin(); frame != frames.end() && line_count <= kMaxLineCount; ++frame) {
-    if (!frame->file || (interpreted.hides_frame && interpreted.hides_frame(*frame))) continue;
-    const auto variables = find_frame_variables(queries, *frame);
-    if (!variables && unread_files.insert(frame->file->get_name()).second)
-      append_line(fmt::format("[{}]", frame->file->get_name()), "<debug information not read>");
+  for (const unwind::Frame& frame : thread_.frames) {
+    if (line_count > kMaxLineCount || !is_shown(frame)) continue;
+    const auto variables = find_frame_variables(queries_, frame);
+    if (!variables && unread_files.insert(frame.file->get_name()).second)
+      append_line(fmt::format("[{}]", frame.file->get_name()), "<debug information not read>");
     has_omissions |= variables && variables->size() == kMaxFrameVariableCount;
-    const bool has_frame_address =
-        frame->frame_address != 0 && (mark == frames.end() || frame > first_proven);
-    const ValueContext context{
-        {frame >= first_proven && frame->registers ? *frame->registers : no_registers, memory,
-         has_frame_address ? std::optional(frame->frame_address) : std::nullopt},
-        frame + 1 == frames.end() ? vector_registers : std::span<const uint64_t>()};
     for (Variable& variable : variables.value_or(std::vector<Variable>())) {
-      correct_frame_base(code_map, file_rules, *frame, variable.location);
-      binder.bind_location(*frame->file, variable.location);
-      append_line(variable.name, format_value(variable, context));
+      const auto line = std::get<std::string>(evaluate(frame, variable, {}).value_or("<unavailable>\n"));
+      append_line(variable.name, std::string_view(line).substr(0, line.size() - 1));
     }
   }
   if (has_omissions || line_count > kMaxLineCount)
     text += format_variable_line("[omitted variables]", "<too many>");
   return text;
+}
+
+std::optional<Result<values::Evaluation>> FrameVariables::evaluate_local(const values::Expression& expression,
+                                                                         values::Form form) {
+  // One round trip asks about all frames, although an inner one may have the name.
+  std::vector<std::pair<const unwind::Frame*, std::optional<std::vector<Variable>>>> candidates;
+  for (const unwind::Frame& frame : thread_.frames) {
+    if (is_shown(frame) && !is_c_library(*frame.file))
+      candidates.emplace_back(&frame, find_frame_variables(queries_, frame));
+  }
+  for (; !candidates.empty(); candidates.pop_back()) {
+    const auto& [frame, variables] = candidates.back();
+    if (!variables) return values::Evaluation();
+    for (size_t index = variables->size(); index-- > 0;) {
+      const Variable& variable = (*variables)[index];
+      const size_t name_count = values::match_local_name(expression, variable.name,
+                                                         variable.notation == values::Notation::kFortran);
+      if (name_count == 0) continue;
+      const ValueRequest request{form, std::span(expression.steps).subspan(name_count)};
+      auto parts = find_variable_parts(queries_, *frame, index, make_variable_path(request));
+      if (!parts) return values::Evaluation();
+      if (parts->size() == 1) return evaluate(*frame, parts->front(), request);
+      if (!parts->empty())
+        return make_error(ENOTUNIQ, "{} names an ambiguous member", quote_json(expression.text));
+      return make_error(ENOENT, "the variable {} of type {} has no part {}", variable.name,
+                        quote_json(variable.type.name), quote_json(expression.text));
+    }
+    if (variables->size() == kMaxFrameVariableCount) {
+      return make_error(E2BIG,
+                        "{} is not among the first {} variables of a frame; `::` before it selects a global",
+                        quote_json(expression.text), kMaxFrameVariableCount);
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace tgfs::symbols

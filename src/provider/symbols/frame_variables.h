@@ -1,8 +1,10 @@
-// The text of the variables of a stack's native frames.
+// The variables of a stack's native frames.
 #pragma once
 
 #include "provider/entry/file_query.h"
+#include "provider/symbols/queried_rules.h"
 #include "provider/symbols/variable_binding.h"
+#include "provider/symbols/variable_value.h"
 #include "provider/unwind/code_map.h"
 #include "provider/unwind/stack.h"
 
@@ -11,17 +13,42 @@ namespace tgfs::symbols {
 // The part of `variables` that comes from an interpreter.
 struct InterpretedVariables {
   std::string text;
-  std::function<bool(const unwind::Frame&)> hides_frame;  // May be empty.
   bool has_omissions = false;
+};
+
+using FrameFilter = std::function<bool(const unwind::Frame&)>;
+
+struct NativeThread {
+  std::span<const unwind::Frame> frames;       // With their registers.
+  std::span<const uint64_t> vector_registers;  // Of the innermost frame.
+  unwind::Memory& memory;
+  unwind::CodeMap& code_map;
+  FrameFilter hides_frame;  // May be empty.
 };
 
 std::string format_variable_line(std::string_view name, std::string_view value);
 
-// Returns `interpreted.text` and a line `FUNCTION.NAME: VALUE` for each argument and local. The frames have
-// their registers, and `vector_registers` are those of the innermost.
-std::string format_frame_variables(const InterpretedVariables& interpreted,
-                                   std::span<const unwind::Frame> frames,
-                                   std::span<const uint64_t> vector_registers, unwind::Memory& memory,
-                                   unwind::CodeMap& code_map, VariableBinder binder, QueryContext& queries);
+class FrameVariables {
+ public:
+  FrameVariables(const NativeThread& thread, VariableBinder binder, QueryContext& queries);
+
+  // Returns `interpreted.text` and a line `FUNCTION.NAME: VALUE` for each argument and local.
+  std::string format_variables(const InterpretedVariables& interpreted);
+  // Uses the innermost variable with the name that `expression` starts with. Returns nothing if there is
+  // none, and empty text if an answer is missing.
+  std::optional<Result<values::Evaluation>> evaluate_local(const values::Expression& expression,
+                                                           values::Form form);
+
+ private:
+  bool is_shown(const unwind::Frame& frame) const;
+  Result<values::Evaluation> evaluate(const unwind::Frame& frame, Variable& variable,
+                                      const ValueRequest& request);
+
+  const NativeThread thread_;
+  VariableBinder binder_;
+  QueryContext& queries_;
+  QueriedRules file_rules_;
+  const unwind::Frame* first_proven_frame_ = nullptr;  // Null unless a caller is inferred.
+};
 
 }  // namespace tgfs::symbols

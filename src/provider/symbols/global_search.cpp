@@ -7,10 +7,9 @@
 #include <map>
 #include <set>
 
-#include "base/common/lines.h"
 #include "provider/symbols/discarded_variables.h"
 #include "provider/symbols/member_lookup.h"
-#include "provider/symbols/variable_entries.h"
+#include "provider/symbols/variable_selection.h"
 
 namespace tgfs::symbols {
 namespace {
@@ -52,13 +51,15 @@ bool is_transparent_scope(Dwarf_Die scope) {
 bool has_constant_value(Dwarf_Die entry) { return dwarf_hasattr(&entry, DW_AT_const_value) != 0; }
 
 // Returns the names that follow those of `entry` and its scopes, or nothing if `names` start otherwise.
-std::optional<Names> skip_qualified_name(Dwarf_Die entry, Names names) {
+// With `are_namespaces_optional`, they may omit namespaces and modules.
+std::optional<Names> skip_qualified_name(Dwarf_Die entry, Names names, bool are_namespaces_optional = false) {
   std::vector<Dwarf_Die> path = list_named_scopes(entry);
   path.push_back(entry);
-  for (const Dwarf_Die& scope : path) {
+  for (Dwarf_Die& scope : path) {
+    const bool is_namespace = dwarf_tag(&scope) == DW_TAG_namespace || dwarf_tag(&scope) == DW_TAG_module;
     if (!names.empty() && has_name(scope, names.front())) {
       names = names.subspan(1);
-    } else if (!is_transparent_scope(scope)) {
+    } else if (!is_transparent_scope(scope) && !(are_namespaces_optional && is_namespace)) {
       return std::nullopt;
     }
   }
@@ -75,10 +76,10 @@ void append_type_units(Dwarf* file, std::vector<Dwarf_Die>& units) {
 
 class GlobalSearch {
  public:
-  explicit GlobalSearch(const GlobalIndex& index) : index_(index) {}
+  GlobalSearch(const GlobalIndex& index, bool needs_parts) : index_(index), needs_parts_(needs_parts) {}
 
   // Returns whether `names` start with those of an indexed variable.
-  bool add_definitions(Names names) {
+  bool add_definitions(Names names, bool are_namespaces_optional = false) {
     bool has_variable = false;
     for (const std::string_view name : names) {
       std::vector<Dwarf_Die> entries = index_.find_candidates(name);
@@ -88,7 +89,7 @@ class GlobalSearch {
       std::set<const void*> declarations;
       for (const Dwarf_Die& entry : entries) {
         if (!declarations.insert(find_declaration(entry).addr).second && !has_location(entry)) continue;
-        const auto member_names = skip_qualified_name(entry, names);
+        const auto member_names = skip_qualified_name(entry, names, are_namespaces_optional);
         if (member_names) add_variable(entry, *member_names);
         has_variable |= member_names.has_value();
       }
@@ -137,12 +138,12 @@ class GlobalSearch {
       return is_discarded(global) && kept_symbols.contains(global.symbol);
     });
     definitions_.resize(std::min(definitions_.size(), kMaxDefinitionCount));
-    return std::move(definitions_);
+    return std::exchange(definitions_, {});
   }
 
  private:
   void add_variable(Dwarf_Die entry, Names member_names) {
-    add_members({entry, index_.locate_variable(entry)}, member_names,
+    add_members({{entry, is_fortran(entry)}, index_.locate_variable(entry)}, member_names,
                 {.symbol = std::string(find_symbol_name(index_.find_storage(entry))),
                  .hiding_symbol = make_external_symbol(entry)});
   }
@@ -189,18 +190,19 @@ class GlobalSearch {
   void add_members(LocatedEntry object, Names names, const GlobalVariable& symbols) {
     if (names.empty()) {
       // Each unit that uses an inline variable, a constant or a COMMON block repeats its definition.
-      if (locations_.insert(encode_value(object.location)).second)
-        definitions_.push_back({describe_variable(std::move(object)), symbols.symbol, symbols.hiding_symbol});
+      if (locations_.insert(encode_value(object.location) + encode_value(object.accessors)).second)
+        definitions_.push_back(
+            {describe_variable(std::move(object), needs_parts_), symbols.symbol, symbols.hiding_symbol});
       return;
     }
-    std::vector<LocatedEntry> members = select_member(object, names.front());
+    std::vector<LocatedEntry> members = select_part(object, names.front());
     if (auto type = members.empty() ? find_plain_type(object.entry) : std::nullopt) {
       if (dwarf_tag(&*type) == DW_TAG_pointer_type || is_reference(*type)) type = find_plain_type(*type);
       if (type) add_omitted_members(*type, names);
     }
     members.resize(std::min(members.size(), definitions_.size() < kMaxEntryDepth ? kMaxDefinitionCount : 1));
     for (LocatedEntry& member : members) {
-      if (is_static_member(member.entry)) {
+      if (member.is_static) {
         add_static_member(member.entry, names.subspan(1));
       } else {
         add_members(std::move(member), names.subspan(1), symbols);
@@ -209,6 +211,7 @@ class GlobalSearch {
   }
 
   const GlobalIndex& index_;
+  const bool needs_parts_;
   std::map<std::vector<std::string_view>, bool> searched_names_;  // Each with whether a variable has it.
   std::set<std::pair<const void*, size_t>> searched_types_;
   std::set<std::string> locations_;
@@ -243,7 +246,7 @@ Dwarf_Die GlobalIndex::find_storage(Dwarf_Die entry) const {
 
 VariableLocation GlobalIndex::locate_variable(Dwarf_Die entry) const {
   return is_discarded_variable(*file_, entry, find_storage(entry)) ? VariableLocation()
-                                                                   : read_location(entry, nullptr, 0);
+                                                                   : read_location(entry);
 }
 
 std::vector<Dwarf_Die> GlobalIndex::find_candidates(std::string_view name) const {
@@ -268,12 +271,15 @@ void GlobalIndex::add_scope(Dwarf_Die scope, bool has_common_blocks, int depth) 
   }
 }
 
-std::vector<GlobalVariable> find_definitions(const GlobalIndex& index, std::string_view path) {
-  const std::vector<std::string_view> names = split_fields(path, '.');
-  GlobalSearch search(index);
-  if (!search.add_definitions(names)) {
-    for (const Dwarf_Die& unit : index.get_cpp_units()) search.add_static_members(unit, names);
-  }
+std::vector<GlobalVariable> find_definitions(const GlobalIndex& index, const VariablePath& path) {
+  const std::vector<std::string_view> names(path.names.begin(), path.names.end());
+  GlobalSearch search(index, path.needs_parts);
+  if (search.add_definitions(names)) return search.take_definitions();
+  for (const Dwarf_Die& unit : index.get_cpp_units()) search.add_static_members(unit, names);
+  std::vector<GlobalVariable> definitions = search.take_definitions();
+  if (!definitions.empty() || !path.needs_parts) return definitions;
+  // An expression is written as in the code, which has `use` statements or is inside the namespace.
+  search.add_definitions(names, /*are_namespaces_optional=*/true);
   return search.take_definitions();
 }
 

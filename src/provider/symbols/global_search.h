@@ -30,6 +30,6 @@ class GlobalIndex {
 };
 
 // See find_global_variables for `path`. Returns at most two definitions, because more than one is an error.
-std::vector<GlobalVariable> find_definitions(const GlobalIndex& index, std::string_view path);
+std::vector<GlobalVariable> find_definitions(const GlobalIndex& index, const VariablePath& path);
 
 }  // namespace tgfs::symbols

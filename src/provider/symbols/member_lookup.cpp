@@ -3,6 +3,7 @@
 #include <dwarf.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <tuple>
 #include <utility>
@@ -127,7 +128,47 @@ class MemberSearch {
   std::set<const void*> hidden_bases_;
 };
 
+class MemberListing {
+ public:
+  void visit_class(Dwarf_Die type, const Subobject& object) {
+    if (++visit_count_ > kMaxVisitCount) return;
+    bool is_first = true;
+    for (Dwarf_Die& member : list_children(type)) {
+      const int tag = dwarf_tag(&member);
+      if ((tag != DW_TAG_inheritance && tag != DW_TAG_member) || is_static_member(member)) continue;
+      const auto inner_type = find_plain_type(member);
+      if (!inner_type) continue;
+      if (!is_base(member, *inner_type, std::exchange(is_first, false)) &&
+          !find_string(member, DW_AT_name).empty()) {
+        members.push_back({enter_member(object, member).location});
+      } else if (!is_virtual_base(member) || virtual_bases_.insert(inner_type->addr).second) {
+        visit_class(*inner_type, enter_member(object, member));
+      }
+    }
+  }
+
+  std::vector<NamedMember> members;
+
+ private:
+  size_t visit_count_ = 0;
+  std::set<const void*> virtual_bases_;
+};
+
 }  // namespace
+
+std::vector<NamedMember> list_data_members(Dwarf_Die type) {
+  MemberListing listing;
+  listing.visit_class(type, {});
+  std::map<std::string_view, size_t> counts;
+  for (const Member& member : listing.members) ++counts[find_string(member.entry, DW_AT_name)];
+  for (NamedMember& member : listing.members) {
+    const std::string_view name = find_string(member.entry, DW_AT_name);
+    if (counts[name] == 1) continue;
+    const std::vector<Member> visible = find_members(type, name);
+    member.is_hidden = visible.size() != 1 || visible.front().entry.addr != member.entry.addr;
+  }
+  return std::move(listing.members);
+}
 
 bool is_static_member(Dwarf_Die member) {
   return dwarf_tag(&member) == DW_TAG_variable || dwarf_hasattr(&member, DW_AT_declaration) != 0;

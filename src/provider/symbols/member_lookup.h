@@ -20,4 +20,11 @@ bool is_static_member(Dwarf_Die member);
 // `name` is ambiguous.
 std::vector<Member> find_members(Dwarf_Die type, std::string_view name);
 
+struct NamedMember : Member {
+  bool is_hidden = false;  // Its name selects another member, or several.
+};
+
+// Returns the members that an object of `type` stores, also those of its anonymous members and base classes.
+std::vector<NamedMember> list_data_members(Dwarf_Die type);
+
 }  // namespace tgfs::symbols

@@ -1,6 +1,5 @@
 #include "provider/symbols/variable_binding.h"
 
-#include <absl/strings/str_replace.h>
 #include <dwarf.h>
 
 #include <algorithm>
@@ -20,6 +19,11 @@ const VariableBinder::Bindings& VariableBinder::get_bindings(const unwind::Loade
 
 void VariableBinder::bind_location(const unwind::LoadedFile& file, VariableLocation& location) {
   for (Dwarf_Op& operation : location.expression.operations) {
+    if (operation.atom == DW_OP_form_tls_address) {
+      const auto storage = find_storage_ ? find_storage_(file) : std::nullopt;
+      if (!storage) location.kind = VariableLocation::Kind::kUnsupported;
+      operation = {.atom = DW_OP_const8u, .number = storage.value_or(0) + operation.number};
+    }
     if (operation.atom != DW_OP_addr) continue;
     const uint64_t address = operation.number + file.load_bias;
     operation = {.atom = DW_OP_const8u, .number = address};
@@ -40,7 +44,7 @@ Status VariableBinder::bind_global(std::span<const unwind::LoadedFilePointer> fi
   unwind::Expression& expression = global.variable.location.expression.operations;
   const bool has_address = !expression.empty() && expression.front().atom == DW_OP_addr;
   const uint64_t own_address = has_address ? expression.front().number + file.load_bias : 0;
-  bind_location(file, global.variable.location);
+  global.variable.visit_locations([&](VariableLocation& location) { bind_location(file, location); });
   if (!has_address) return {};
   const auto own_symbol = unwind::describe_dynamic_symbol(memory_, file, global.symbol);
   if (!own_symbol || own_address - own_symbol->address >= own_symbol->size) return {};
@@ -72,12 +76,13 @@ Status VariableBinder::bind_global(std::span<const unwind::LoadedFilePointer> fi
   return {};
 }
 
-Result<std::optional<Variable>> find_bound_global(QueryContext& queries, unwind::Memory& memory,
+Result<std::optional<Variable>> find_bound_global(QueryContext& queries, VariableBinder binder,
                                                   std::vector<unwind::LoadedFilePointer> files,
-                                                  std::string_view program_path, const std::string& name) {
+                                                  std::string_view program_path, const VariablePath& path,
+                                                  const std::string& name) {
+  unwind::Memory& memory = binder.get_memory();
   const auto libraries = std::stable_partition(files.begin(), files.end(),
                                                [&](const auto& file) { return file->path == program_path; });
-  const std::string path = absl::StrReplaceAll(name, {{"::", "."}, {"%", "."}, {"->", "."}});
   unwind::LoadedFilePointer hiding_file;
   // The libraries, some of which have large debug files, are searched only for a name that the program lacks.
   for (const auto group : {std::span(files.begin(), libraries), std::span(libraries, files.end())}) {
@@ -114,11 +119,11 @@ Result<std::optional<Variable>> find_bound_global(QueryContext& queries, unwind:
     // The program's external variable may be the copy of one that a library describes.
     if (hiding_file && group.data() == files.data()) continue;
     if (hiding_file && (symbol.empty() || !is_bound_to_definition(*hiding_file))) break;
-    VariableBinder binder(memory);
     const auto& [first_file, first_global] = definitions.front();
     for (auto& [file, global] : definitions) {
       if (const Status bound = binder.bind_global(files, *file, global); !bound) return forward_error(bound);
-      if (encode_value(global.variable.location) != encode_value(first_global.variable.location)) {
+      if (encode_value(global.variable.location) != encode_value(first_global.variable.location) ||
+          encode_value(global.variable.accessors) != encode_value(first_global.variable.accessors)) {
         return make_error(ENOTUNIQ, "the global variable {} has a definition in {} and another in {}",
                           quote_json(name), first_file->get_name(), file->get_name());
       }

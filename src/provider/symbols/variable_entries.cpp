@@ -4,15 +4,13 @@
 
 #include <algorithm>
 
-#include "provider/symbols/member_lookup.h"
+#include "provider/symbols/entries.h"
 
 namespace tgfs::symbols {
 namespace {
 
 using LocationKind = VariableLocation::Kind;
-using TypeKind = VariableType::Kind;
 
-constexpr size_t kMaxEnumeratorCount = 256;
 constexpr size_t kMaxConstantBytes = 256;
 
 std::optional<uint64_t> find_register(const Dwarf_Op& operation) {
@@ -35,13 +33,18 @@ VariableLocation read_constant(Dwarf_Attribute& attribute) {
   return make_constant({sizeof value, reinterpret_cast<unsigned char*>(&value)});
 }
 
-VariableLocation read_expression(Dwarf_Attribute& attribute, Dwarf_Die* function, uint64_t address) {
-  Dwarf_Op* operations = nullptr;
-  size_t count = 0;
-  const int list_count = dwarf_getlocation_addr(&attribute, address, &operations, &count, 1);
-  if (list_count < 0) return {.kind = LocationKind::kUnsupported};
-  if (list_count == 0 || count == 0) return {};
+VariableLocation read_expression(Dwarf_Attribute& attribute, Dwarf_Die* function, uint64_t address);
 
+VariableLocation read_frame_base(Dwarf_Die* function, uint64_t address) {
+  Dwarf_Attribute attribute;
+  const bool has_base = function != nullptr && dwarf_attr(function, DW_AT_frame_base, &attribute) != nullptr;
+  return has_base ? read_expression(attribute, nullptr, address) : VariableLocation();
+}
+
+// `operations` belong to `attribute`, and describe the whole value or one piece.
+VariableLocation translate_operations(Dwarf_Attribute& attribute, Dwarf_Op* operations, size_t count,
+                                      Dwarf_Die* function, uint64_t address) {
+  if (count == 0) return {};
   if (const auto number = find_register(*operations); number && count == 1) {
     if (*number >= arch::kFirstVectorRegister)
       return {.kind = LocationKind::kVectorRegister, .number = *number - arch::kFirstVectorRegister};
@@ -70,11 +73,20 @@ VariableLocation read_expression(Dwarf_Attribute& attribute, Dwarf_Die* function
         if (dwarf_getlocation_attr(&attribute, &operation, &other) == 0)
           dwarf_formaddr(&other, &output.back().number);
         break;
+      case DW_OP_constx:
+      case DW_OP_GNU_const_index:
+        output.push_back({.atom = DW_OP_const8u});
+        if (dwarf_getlocation_attr(&attribute, &operation, &other) != 0 ||
+            dwarf_formudata(&other, &output.back().number) != 0)
+          return {.kind = LocationKind::kUnsupported};
+        break;
+      case DW_OP_form_tls_address:
+      case DW_OP_GNU_push_tls_address:
+        if (output.size() != 1) return {.kind = LocationKind::kUnsupported};
+        output.back().atom = DW_OP_form_tls_address;
+        break;
       case DW_OP_fbreg: {
-        const bool has_base =
-            function != nullptr && dwarf_attr(function, DW_AT_frame_base, &other) != nullptr;
-        const VariableLocation base =
-            has_base ? read_expression(other, nullptr, address) : VariableLocation();
+        const VariableLocation base = read_frame_base(function, address);
         if (base.expression.operations.empty()) return {.kind = LocationKind::kUnsupported};
         if (base.kind == LocationKind::kValue)
           location.frame_base_register = base.expression.operations[0].number;
@@ -85,112 +97,78 @@ VariableLocation read_expression(Dwarf_Attribute& attribute, Dwarf_Die* function
       default:
         output.push_back(operation);
     }
-    // The linker has discarded the variable.
-    if (output.back().atom == DW_OP_addr && output.back().number == 0) return {};
+  }
+  // The linker has discarded the variable.
+  const auto is_discarded = [](const Dwarf_Op& step) { return step.atom == DW_OP_addr && step.number == 0; };
+  return std::ranges::any_of(output, is_discarded) ? VariableLocation() : location;
+}
+
+VariableLocation read_expression(Dwarf_Attribute& attribute, Dwarf_Die* function, uint64_t address) {
+  Dwarf_Op* operations = nullptr;
+  size_t count = 0;
+  const int list_count = dwarf_getlocation_addr(&attribute, address, &operations, &count, 1);
+  if (list_count < 0) return {.kind = LocationKind::kUnsupported};
+  if (list_count == 0 || count == 0) return {};
+  if (operations[count - 1].atom != DW_OP_piece)
+    return translate_operations(attribute, operations, count, function, address);
+  VariableLocation location{LocationKind::kPieces};
+  for (size_t begin = 0, end = 0; end < count; ++end) {
+    // The offsets of all later pieces would be wrong.
+    if (operations[end].atom == DW_OP_bit_piece) return {.kind = LocationKind::kUnsupported};
+    if (operations[end].atom != DW_OP_piece) continue;
+    location.pieces.push_back(
+        translate_operations(attribute, operations + begin, end - begin, function, address));
+    location.pieces.back().piece_size = operations[end].number;
+    begin = end + 1;
   }
   return location;
 }
 
-// Changes the location of a pointer to that of its target.
-void dereference_location(VariableLocation& location) {
-  if (location.kind == LocationKind::kAddress) {
-    location.expression.operations.push_back({.atom = DW_OP_deref});
-  } else if (location.kind == LocationKind::kValue) {
-    location.kind = LocationKind::kAddress;
-  } else if (location.kind != LocationKind::kOptimizedOut) {
-    location.kind = LocationKind::kUnsupported;
+// The location of `attribute` may not hold in all parts of the function.
+void restrict_to_frame(VariableLocation& location, Dwarf_Attribute& attribute, const FrameScope& scope) {
+  if (!scope.function) return;
+  Dwarf_Op* first = nullptr;
+  size_t count = 0;
+  // This fails for a location list, which describes each instruction.
+  const bool is_fixed = dwarf_getlocation(&attribute, &first, &count) == 0 && count > 0;
+  const bool is_saved_register =
+      is_fixed &&
+      std::ranges::count(arch::kCalleeSavedRegisters, find_register(*first).value_or(UINT64_MAX)) != 0;
+  const bool is_register_relative = is_fixed && first->atom >= DW_OP_breg0 && first->atom <= DW_OP_breg31;
+  const bool is_in_frame = is_fixed && (first->atom == DW_OP_fbreg || location.kind == LocationKind::kPieces);
+  const auto is_in = [&](Range range) { return range.begin <= scope.address && scope.address < range.end; };
+  if (((is_saved_register || is_register_relative || is_in_frame) && is_in(scope.parts.prologue)) ||
+      (is_saved_register && is_in(scope.parts.last_row))) {
+    location = {.kind = LocationKind::kUnsupported};
+    return;
+  }
+  Dwarf_Die function = *scope.function;
+  const VariableLocation base = read_frame_base(&function, scope.address);
+  for (VariableLocation& part : location.pieces.empty() ? std::span(&location, 1) : location.pieces) {
+    const unwind::Expression& operations = part.expression.operations;
+    if (operations.empty()) continue;
+    // A compiler whose frame base is a register also uses that directly, and with the same offsets.
+    const uint64_t number = operations.front().atom - DW_OP_breg0;
+    if (base.kind == LocationKind::kValue && !base.expression.operations.empty() &&
+        (number == base.expression.operations.front().number || number == unwind::kStackPointer))
+      part.frame_base_register = number;
+    // The canonical frame address holds everywhere.
+    if (part.frame_base_register || is_register_relative) part.body_address = scope.parts.prologue.end;
   }
 }
 
-bool has_character_type(Dwarf_Die entry) {
-  const auto type = find_plain_type(entry);
-  return type && find_string(*type, DW_AT_name) == "char";
+VariableLocation read_scoped_expression(Dwarf_Attribute& attribute, const FrameScope& scope) {
+  std::optional<Dwarf_Die> function = scope.function;
+  VariableLocation location = read_expression(attribute, function ? &*function : nullptr, scope.address);
+  restrict_to_frame(location, attribute, scope);
+  return location;
 }
 
-std::string format_type_name(Dwarf_Die entry) {
-  std::string suffix;
-  auto type = find_reference(entry, DW_AT_type);
-  for (int depth = 0; type && depth < kMaxEntryDepth; type = find_reference(*type, DW_AT_type), ++depth) {
-    type = find_reference(*type, DW_AT_signature).value_or(*type);
-    if (const std::string_view name = find_string(*type, DW_AT_name); !name.empty())
-      return std::string(name) + suffix;
-    const int tag = dwarf_tag(&*type);
-    if (tag == DW_TAG_subroutine_type) return "function" + suffix;
-    if (tag == DW_TAG_string_type) return "character" + suffix;
-    if (tag == DW_TAG_structure_type || tag == DW_TAG_union_type || tag == DW_TAG_class_type)
-      return "struct" + suffix;
-    if (tag == DW_TAG_pointer_type) suffix.insert(suffix.begin(), '*');
-    if (tag == DW_TAG_array_type) suffix.insert(suffix.begin(), {'[', ']'});
-  }
-  return "void" + suffix;
-}
-
-TypeKind get_base_kind(Dwarf_Die type, uint64_t size) {
-  if (size == 0 || size > sizeof(uint64_t)) return TypeKind::kOpaque;
-  switch (find_number(type, DW_AT_encoding).value_or(0)) {
-    case DW_ATE_signed:
-    case DW_ATE_signed_char:
-      return TypeKind::kSigned;
-    case DW_ATE_unsigned:
-    case DW_ATE_unsigned_char:
-    case DW_ATE_UTF:
-      return TypeKind::kUnsigned;
-    case DW_ATE_boolean:
-      return TypeKind::kBoolean;
-    case DW_ATE_float:
-      return size == sizeof(float) || size == sizeof(double) ? TypeKind::kFloat : TypeKind::kOpaque;
-    default:
-      return TypeKind::kOpaque;
-  }
-}
-
-// Returns the type of `entry`.
-VariableType describe_type(Dwarf_Die entry) {
-  VariableType result{.name = format_type_name(entry)};
-  auto type = find_plain_type(entry);
-  if (!type) return result;
-  const bool has_size = dwarf_aggregate_size(&*type, &result.size) == 0;
-  switch (dwarf_tag(&*type)) {
-    case DW_TAG_base_type:
-      result.kind = get_base_kind(*type, result.size);
-      break;
-    case DW_TAG_enumeration_type:
-      result.kind = get_base_kind(find_plain_type(*type).value_or(*type), result.size);
-      for (const Dwarf_Die& enumerator : list_children(*type)) {
-        const auto value = find_number(enumerator, DW_AT_const_value);
-        if (value && result.enumerators.size() < kMaxEnumeratorCount) {
-          result.enumerators.emplace_back(*value, find_string(enumerator, DW_AT_name));
-        }
-      }
-      // DWARF 2 has no underlying type.
-      if (!find_plain_type(*type) && !find_number(*type, DW_AT_encoding) &&
-          result.size - 1 < sizeof(uint64_t)) {
-        const auto is_negative = [](const auto& enumerator) { return enumerator.first > INT64_MAX; };
-        result.kind =
-            std::ranges::any_of(result.enumerators, is_negative) ? TypeKind::kSigned : TypeKind::kUnsigned;
-      }
-      break;
-    case DW_TAG_pointer_type:
-      result.kind = has_character_type(*type) ? TypeKind::kStringPointer : TypeKind::kPointer;
-      result.size = sizeof(uint64_t);
-      break;
-    case DW_TAG_string_type:
-      // With DW_AT_string_length, the size is that of the length.
-      if (has_size && dwarf_hasattr(&*type, DW_AT_string_length) == 0) result.kind = TypeKind::kPaddedString;
-      break;
-    case DW_TAG_array_type: {
-      auto element = find_plain_type(*type);
-      Dwarf_Word element_size = 0;
-      if (!has_size || !element || dwarf_aggregate_size(&*element, &element_size) != 0 || element_size == 0)
-        break;
-      if (has_character_type(*type) && list_children(*type).size() == 1) result.kind = TypeKind::kString;
-      result.name += fmt::format(", length {}", result.size / element_size);
-      break;
-    }
-    default:
-      break;
-  }
-  return result;
+bool has_constant_form(Dwarf_Attribute& attribute) {
+  constexpr std::array<unsigned, 7> kForms = {DW_FORM_data1,         DW_FORM_data2, DW_FORM_data4,
+                                              DW_FORM_data8,         DW_FORM_sdata, DW_FORM_udata,
+                                              DW_FORM_implicit_const};
+  return std::ranges::count(kForms, dwarf_whatform(&attribute)) != 0;
 }
 
 bool is_call_site(Dwarf_Die entry, uint64_t return_address) {
@@ -265,82 +243,35 @@ CallSite describe_call_site(std::span<Dwarf_Die> scopes, uint64_t address) {
   return {};
 }
 
-VariableLocation read_frame_location(Dwarf_Die variable, Dwarf_Die* function, const FunctionParts& parts,
-                                     uint64_t address) {
-  VariableLocation location = read_location(variable, function, address);
-  Dwarf_Attribute attribute;
-  Dwarf_Op* first = nullptr;
-  size_t count = 0;
-  // This fails for a location list, which describes each instruction.
-  const bool is_fixed =
-      dwarf_getlocation(dwarf_attr_integrate(&variable, DW_AT_location, &attribute), &first, &count) == 0 &&
-      count > 0;
-  const bool is_saved_register =
-      is_fixed &&
-      std::ranges::count(arch::kCalleeSavedRegisters, find_register(*first).value_or(UINT64_MAX)) != 0;
-  const bool is_register_relative = is_fixed && first->atom >= DW_OP_breg0 && first->atom <= DW_OP_breg31;
-  const auto is_in = [address](Range range) { return range.begin <= address && address < range.end; };
-  if (((is_saved_register || is_register_relative || (is_fixed && first->atom == DW_OP_fbreg)) &&
-       is_in(parts.prologue)) ||
-      (is_saved_register && is_in(parts.last_row)))
-    return {.kind = LocationKind::kUnsupported};
-  // A compiler whose frame base is a register also uses that directly, and with the same offsets.
-  const unwind::Expression& operations = location.expression.operations;
-  if (!operations.empty() && function != nullptr &&
-      dwarf_attr(function, DW_AT_frame_base, &attribute) != nullptr) {
-    const VariableLocation base = read_expression(attribute, nullptr, address);
-    const uint64_t number = operations.front().atom - DW_OP_breg0;
-    if (base.kind == LocationKind::kValue && !base.expression.operations.empty() &&
-        (number == base.expression.operations.front().number || number == unwind::kStackPointer))
-      location.frame_base_register = number;
-  }
-  // The canonical frame address holds everywhere.
-  if (location.frame_base_register || is_register_relative) location.body_address = parts.prologue.end;
-  return location;
-}
-
-VariableLocation read_location(Dwarf_Die variable, Dwarf_Die* function, uint64_t address) {
+VariableLocation read_location(Dwarf_Die variable, const FrameScope& scope) {
   Dwarf_Attribute attribute;
   if (dwarf_attr_integrate(&variable, DW_AT_location, &attribute) != nullptr)
-    return read_expression(attribute, function, address);
+    return read_scoped_expression(attribute, scope);
   if (dwarf_attr_integrate(&variable, DW_AT_const_value, &attribute) != nullptr)
     return read_constant(attribute);
   return {};
 }
 
-std::vector<LocatedEntry> select_member(const LocatedEntry& object, std::string_view name) {
-  VariableLocation location = object.location;
-  auto type = find_plain_type(object.entry);
-  for (int depth = 0;
-       type && depth < kMaxEntryDepth && (is_reference(*type) || dwarf_tag(&*type) == DW_TAG_pointer_type);
-       ++depth) {
-    dereference_location(location);
-    type = find_plain_type(*type);
+std::optional<Quantity> read_quantity(Dwarf_Die entry, unsigned attribute_name, const FrameScope& scope) {
+  Dwarf_Attribute attribute;
+  if (dwarf_attr_integrate(&entry, attribute_name, &attribute) == nullptr) return std::nullopt;
+  if (has_constant_form(attribute)) return Quantity{read_constant(attribute)};
+  if (const auto variable = find_reference(entry, attribute_name)) {
+    const auto type = find_plain_type(*variable);
+    const auto size = type ? find_number(*type, DW_AT_byte_size) : std::nullopt;
+    if (!type || !size) return Quantity{{.kind = LocationKind::kUnsupported}};
+    return Quantity{read_location(*variable, scope), *size,
+                    find_number(*type, DW_AT_encoding) == DW_ATE_signed};
   }
-  if (location.kind > LocationKind::kAddress) location.kind = LocationKind::kUnsupported;
-  std::vector<LocatedEntry> members;
-  for (const Member& member : type ? find_members(*type, name) : std::vector<Member>()) {
-    members.push_back({member.entry, location, member.bit_offset});
-    std::ranges::copy(member.address_operations,
-                      std::back_inserter(members.back().location.expression.operations));
+  Quantity quantity{read_scoped_expression(attribute, scope)};
+  // Only the expression of a string's length gives a location, and not a value.
+  if (attribute_name == DW_AT_string_length) {
+    quantity.size = find_number(entry, DW_AT_string_length_byte_size)
+                        .value_or(find_number(entry, DW_AT_byte_size).value_or(sizeof(uint64_t)));
+  } else if (quantity.location.kind == LocationKind::kAddress) {
+    quantity.location.kind = LocationKind::kValue;
   }
-  return members;
-}
-
-Variable describe_variable(LocatedEntry located) {
-  auto& [variable, location, bit_offset] = located;
-  const auto bit_size = find_number(variable, DW_AT_bit_size);
-  if (const auto type = find_plain_type(variable); type && is_reference(*type)) {
-    dereference_location(location);
-    variable = *type;
-  }
-  VariableType type = describe_type(variable);
-  if (bit_size) {
-    type.bit_offset = bit_offset;
-    type.bit_size = *bit_size;
-    type.size = (type.bit_offset + type.bit_size + 7) / 8;
-  }
-  return Variable{.location = std::move(location), .type = std::move(type)};
+  return quantity;
 }
 
 }  // namespace tgfs::symbols

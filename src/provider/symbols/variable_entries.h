@@ -1,4 +1,4 @@
-// Descriptions of variables from their DWARF entries.
+// The locations of variables, from their DWARF entries.
 #pragma once
 
 #include <span>
@@ -8,26 +8,17 @@
 
 namespace tgfs::symbols {
 
-// Returns the location of `variable` at the link-time `address`. `function` gives the frame base; it is null
-// for a global.
-VariableLocation read_location(Dwarf_Die variable, Dwarf_Die* function, uint64_t address);
-
-// The same for a variable of a frame, whose location may not hold in all `parts` of `function`.
-VariableLocation read_frame_location(Dwarf_Die variable, Dwarf_Die* function, const FunctionParts& parts,
-                                     uint64_t address);
-
-// A variable, or a member of one.
-struct LocatedEntry {
-  Dwarf_Die entry;
-  VariableLocation location;  // Meaningless for a static member.
-  uint64_t bit_offset = 0;
+// Where a frame is. The default is the scope of a global.
+struct FrameScope {
+  std::optional<Dwarf_Die> function;  // Gives the frame base.
+  FunctionParts parts;
+  uint64_t address = 0;  // Link-time.
 };
 
-// Returns the member `name` of `object`, also through pointers, or several if the name is ambiguous.
-std::vector<LocatedEntry> select_member(const LocatedEntry& object, std::string_view name);
+VariableLocation read_location(Dwarf_Die variable, const FrameScope& scope = {});
 
-// Leaves the name empty.
-Variable describe_variable(LocatedEntry located);
+// Returns nothing if `entry` lacks the attribute, which is a constant, an expression or a variable.
+std::optional<Quantity> read_quantity(Dwarf_Die entry, unsigned attribute_name, const FrameScope& scope);
 
 // Describes the call that returns to the link-time `address` + 1. `scopes` contain `address`.
 CallSite describe_call_site(std::span<Dwarf_Die> scopes, uint64_t address);

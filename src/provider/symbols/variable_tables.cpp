@@ -8,7 +8,7 @@
 #include "provider/symbols/discarded_variables.h"
 #include "provider/symbols/entries.h"
 #include "provider/symbols/global_search.h"
-#include "provider/symbols/variable_entries.h"
+#include "provider/symbols/variable_selection.h"
 
 namespace tgfs::symbols {
 namespace {
@@ -63,27 +63,27 @@ bool is_declared_later(Dwarf_Die variable, std::span<Dwarf_Die> inner_scopes, co
 struct FrameQuestion {
   uint64_t address = 0;
   bool is_about_call = false;
+  std::optional<uint64_t> variable_index;  // Selects only the part of this variable at `path`.
+  VariablePath path;
 
-  TGFS_FIELDS(address, is_about_call)
+  TGFS_FIELDS(address, is_about_call, variable_index, path)
 };
 
-std::string describe_frame(DebugUnits& units, std::string_view question) {
-  const auto [address, is_about_call] = decode_value<FrameQuestion>(question).value_or(FrameQuestion());
-  const auto unit = units.find_unit(address);
-  if (!unit) return is_about_call ? encode_value(CallSite()) : encode_value(std::vector<Variable>());
-  const LineRows& rows = units.get_line_rows(*unit);
-  std::vector<Dwarf_Die> scopes = find_scopes(*unit, rows, address);
-  if (is_about_call) return encode_value(describe_call_site(scopes, address));
-  std::vector<Variable> variables;
-  Dwarf_Die* function = nullptr;
-  FunctionParts parts;
+struct NamedEntry : LocatedEntry {
+  std::string name;
+};
+
+std::vector<NamedEntry> list_frame_variables(DebugUnits& units, std::span<Dwarf_Die> scopes,
+                                             const LineRows& rows, uint64_t address) {
+  std::vector<NamedEntry> variables;
+  FrameScope frame{.address = address};
   std::string prefix;
   size_t first_index = 0;  // Of the variables of the current function or inlined call.
   for (Dwarf_Die& scope : scopes) {
     const int tag = dwarf_tag(&scope);
     if (tag == DW_TAG_subprogram) {
-      function = &scope;
-      parts = rows.find_parts(scope);
+      frame.function = scope;
+      frame.parts = rows.find_parts(scope);
     }
     if (tag == DW_TAG_subprogram || tag == DW_TAG_inlined_subroutine) {
       first_index = variables.size();
@@ -98,13 +98,13 @@ std::string describe_frame(DebugUnits& units, std::string_view question) {
       // Such names are the compiler's: `__func__`, `__for_range`, and the bounds of Fortran's arrays.
       if (name.empty() || name.starts_with("__") || name.find('.') != std::string_view::npos) continue;
       if (variables.size() == kMaxFrameVariableCount) continue;
-      Variable variable = describe_variable({entry, read_frame_location(entry, function, parts, address)});
+      NamedEntry variable{{{entry, is_fortran(entry), frame}, read_location(entry, frame)}};
       if (!units.get_file()->find_section(".symtab").empty() &&
           is_discarded_variable(*units.get_file(), entry, find_storage(scope, entry)))
         variable.location = {};
       variable.name = prefix + std::string(name);
       const std::span outer_variables = std::span(variables).subspan(first_index, outer_count - first_index);
-      if (const auto outer = std::ranges::find(outer_variables, variable.name, &Variable::name);
+      if (const auto outer = std::ranges::find(outer_variables, variable.name, &NamedEntry::name);
           outer != outer_variables.end()) {
         // A block starts before its declarations.
         const bool is_declared =
@@ -113,6 +113,36 @@ std::string describe_frame(DebugUnits& units, std::string_view question) {
       }
       variables.push_back(std::move(variable));
     }
+  }
+  return variables;
+}
+
+std::vector<Variable> describe_parts(const LocatedEntry& variable, const VariablePath& path) {
+  std::vector<LocatedEntry> parts{variable};
+  for (const std::string& name : path.names) {
+    if (parts.size() == 1) parts = select_part(parts.front(), name);
+    std::erase_if(parts, [](const LocatedEntry& part) { return part.is_static; });
+  }
+  std::vector<Variable> variables;
+  for (LocatedEntry& part : std::span(parts).first(std::min<size_t>(parts.size(), 2)))
+    variables.push_back(describe_variable(std::move(part), path.needs_parts));
+  return variables;
+}
+
+std::string describe_frame(DebugUnits& units, std::string_view encoded_question) {
+  const auto question = decode_value<FrameQuestion>(encoded_question).value_or(FrameQuestion());
+  const auto unit = units.find_unit(question.address);
+  if (!unit) return question.is_about_call ? encode_value(CallSite()) : encode_value(std::vector<Variable>());
+  const LineRows& rows = units.get_line_rows(*unit);
+  std::vector<Dwarf_Die> scopes = find_scopes(*unit, rows, question.address);
+  if (question.is_about_call) return encode_value(describe_call_site(scopes, question.address));
+  std::vector<NamedEntry> entries = list_frame_variables(units, scopes, rows, question.address);
+  if (question.variable_index && *question.variable_index < entries.size())
+    return encode_value(describe_parts(entries[*question.variable_index], question.path));
+  std::vector<Variable> variables;
+  for (NamedEntry& entry : question.variable_index ? std::span<NamedEntry>() : entries) {
+    variables.push_back(describe_variable(entry, /*needs_parts=*/false));
+    variables.back().name = std::move(entry.name);
   }
   return encode_value(variables);
 }
@@ -132,16 +162,22 @@ LoadedTable load_frame_variable_table(DebugFileSearch& search) {
 }
 
 LoadedTable load_global_variable_table(DebugFileSearch& search) {
-  return DebugUnits::load_table(
-      search, [index = std::optional<GlobalIndex>()](DebugUnits& units, std::string_view path) mutable {
-        if (!index) index.emplace(units.get_file());
-        return encode_value(find_definitions(*index, path));
-      });
+  return DebugUnits::load_table(search, [index = std::optional<GlobalIndex>()](
+                                            DebugUnits& units, std::string_view path) mutable {
+    if (!index) index.emplace(units.get_file());
+    return encode_value(find_definitions(*index, decode_value<VariablePath>(path).value_or(VariablePath())));
+  });
 }
 
 std::optional<std::vector<Variable>> find_frame_variables(QueryContext& queries, const unwind::Frame& frame) {
   return find_list<Variable>(queries, frame.file, Topic::kFrameVariables,
                              encode_value(FrameQuestion{frame.address}));
+}
+
+std::optional<std::vector<Variable>> find_variable_parts(QueryContext& queries, const unwind::Frame& frame,
+                                                         size_t variable_index, const VariablePath& path) {
+  return find_list<Variable>(queries, frame.file, Topic::kFrameVariables,
+                             encode_value(FrameQuestion{frame.address, false, variable_index, path}));
 }
 
 CallSite find_call_site(QueryContext& queries, const unwind::Frame& frame) {
@@ -153,8 +189,8 @@ CallSite find_call_site(QueryContext& queries, const unwind::Frame& frame) {
 
 std::optional<std::vector<GlobalVariable>> find_global_variables(QueryContext& queries,
                                                                  const unwind::LoadedFilePointer& file,
-                                                                 std::string_view path) {
-  return find_list<GlobalVariable>(queries, file, Topic::kGlobalVariable, path);
+                                                                 const VariablePath& path) {
+  return find_list<GlobalVariable>(queries, file, Topic::kGlobalVariable, encode_value(path));
 }
 
 }  // namespace tgfs::symbols

@@ -16,13 +16,17 @@ LoadedTable load_global_variable_table(DebugFileSearch& search);
 // as `FUNCTION.NAME`, outermost first. Returns nothing if the answer is missing.
 std::optional<std::vector<Variable>> find_frame_variables(QueryContext& queries, const unwind::Frame& frame);
 
+// Returns the part at `path` of one of those variables, or two if a member is ambiguous.
+std::optional<std::vector<Variable>> find_variable_parts(QueryContext& queries, const unwind::Frame& frame,
+                                                         size_t variable_index, const VariablePath& path);
+
 // Returns the call that `frame` is in. It has no callee if the answer is missing.
 CallSite find_call_site(QueryContext& queries, const unwind::Frame& frame);
 
 // Returns the definitions in `file` of `path`: a variable's name after those of its namespaces, classes or
-// module, and then of any members, joined by dots. Returns nothing if the answer is missing.
+// module, and then of its parts. Returns nothing if the answer is missing.
 std::optional<std::vector<GlobalVariable>> find_global_variables(QueryContext& queries,
                                                                  const unwind::LoadedFilePointer& file,
-                                                                 std::string_view path);
+                                                                 const VariablePath& path);
 
 }  // namespace tgfs::symbols

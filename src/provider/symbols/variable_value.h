@@ -1,19 +1,22 @@
 // The text of a native variable's value.
 #pragma once
 
-#include <span>
-
-#include "provider/symbols/variable.h"
+#include "provider/symbols/object_memory.h"
+#include "provider/values/evaluation.h"
 
 namespace tgfs::symbols {
 
-struct ValueContext {
-  unwind::ExpressionContext frame;
-  std::span<const uint64_t> vector_registers;  // Two words each. Empty in a caller's frame.
+struct ValueRequest {
+  values::Form form = values::Form::kLine;
+  std::span<const values::Step> steps;  // Those that the accessors come from.
 };
 
-// Returns text without addresses, so that equal processes merge, or a mark in angle brackets. A
-// VariableBinder has bound the location.
-std::string format_value(const Variable& variable, const ValueContext& context);
+// The question for the resolver. It is the same for all values of the subscripts.
+VariablePath make_variable_path(const ValueRequest& request);
+
+// The text has no addresses, so that equal processes merge, and has a mark for each value that is not proven.
+// A VariableBinder has bound the locations.
+Result<values::Evaluation> evaluate_variable(const Variable& variable, const ValueRequest& request,
+                                             const ValueContext& context);
 
 }  // namespace tgfs::symbols

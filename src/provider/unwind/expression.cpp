@@ -50,6 +50,12 @@ Value apply_binary_operator(uint8_t opcode, OperandStack& stack) {
       return *left | *right;
     case DW_OP_shl:
       return *right < 64 ? *left << *right : 0;
+    case DW_OP_shr:
+      return *right < 64 ? *left >> *right : 0;
+    case DW_OP_shra:
+      return static_cast<int64_t>(*left) >> std::min<uint64_t>(*right, 63);
+    case DW_OP_ne:
+      return *left != *right ? 1 : 0;
     case DW_OP_ge:
       return static_cast<int64_t>(*left) >= static_cast<int64_t>(*right) ? 1 : 0;
     default:
@@ -68,6 +74,8 @@ Value apply_operation(const Dwarf_Op& operation, OperandStack& stack, const Expr
   switch (opcode) {
     case DW_OP_call_frame_cfa:
       return context.frame_address;
+    case DW_OP_push_object_address:
+      return context.object_address;
     case DW_OP_regx:
       return get_register(context.registers, operation.number);
     case DW_OP_bregx:

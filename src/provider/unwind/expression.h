@@ -15,7 +15,8 @@ using Expression = std::vector<Dwarf_Op>;
 struct ExpressionContext {
   const Registers& registers;
   Memory& memory;
-  std::optional<uint64_t> frame_address;  // The canonical frame address (CFA).
+  std::optional<uint64_t> frame_address;   // The canonical frame address (CFA).
+  std::optional<uint64_t> object_address;  // For the expressions of a type.
 };
 
 // Returns nothing if `expression` needs an unknown register, unreadable memory or an unsupported operation.

@@ -46,19 +46,22 @@ size_t RemoteMemory::read_bytes(uint64_t address, std::span<std::byte> buffer) {
 }
 
 // Unlike /proc/PID/mem, process_vm_readv releases the target's mmap lock while it waits for the file system.
-std::string RemoteMemory::read_ranges(std::span<const Range> ranges) const {
+size_t RemoteMemory::read_ranges(std::span<const Range> ranges, std::span<std::byte> buffer) const {
   std::vector<iovec> remote;
   remote.reserve(ranges.size());
-  size_t size = 0;
   for (const Range& range : ranges) {
     // NOLINTNEXTLINE(performance-no-int-to-ptr)
     remote.push_back({reinterpret_cast<void*>(range.begin), range.end - range.begin});
-    size += range.end - range.begin;
   }
+  const iovec local{buffer.data(), buffer.size()};
+  return std::max<ssize_t>(0, process_vm_readv(get_thread_id(), &local, 1, remote.data(), remote.size(), 0));
+}
+
+std::string RemoteMemory::read_ranges(std::span<const Range> ranges) const {
+  size_t size = 0;
+  for (const Range& range : ranges) size += range.end - range.begin;
   std::string bytes(size, '\0');
-  const iovec local{bytes.data(), size};
-  bytes.resize(
-      std::max<ssize_t>(0, process_vm_readv(get_thread_id(), &local, 1, remote.data(), remote.size(), 0)));
+  bytes.resize(read_ranges(ranges, std::as_writable_bytes(std::span(bytes))));
   return bytes;
 }
 

@@ -30,6 +30,8 @@ class RemoteMemory : public unwind::Memory {
   std::string read_with_timeout(uint64_t address, size_t size);
   // Returns the concatenated `ranges`, up to the first unreadable byte. Makes one system call.
   std::string read_ranges(std::span<const Range> ranges) const;
+  // The same into `buffer`. Returns the number of bytes.
+  size_t read_ranges(std::span<const Range> ranges, std::span<std::byte> buffer) const;
 
   // Returns how many of the `size` bytes at `address` precede the first page that is not in memory. Examines
   // 32 pages at most.

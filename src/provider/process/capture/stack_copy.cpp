@@ -8,7 +8,6 @@ namespace {
 
 // The red zone below the stack pointer may hold saved registers.
 constexpr uint64_t kRedZoneBytes = 128;
-constexpr size_t kRangeBytes = size_t{64} << 10;
 // Twice the usual `ulimit -s`. Pages that hold no frame's registers, such as those of a large array, mostly
 // do not count.
 constexpr size_t kMaxByteCount = size_t{16} << 20;
@@ -53,8 +52,8 @@ void StackCopy::add_range(uint64_t address, size_t size) {
 
 // The mapping above a thread's stack is often a file's, and a read of its pages would wait for the file
 // system.
-void StackCopy::add_resident_range(uint64_t address) {
-  add_range(address, source_->count_resident_bytes(address, kRangeBytes));
+void StackCopy::add_resident_range(uint64_t address, size_t max_size) {
+  add_range(address, source_->count_resident_bytes(address, max_size));
 }
 
 void StackCopy::copy_stack(uint64_t stack_pointer, uint64_t expected_end) {
@@ -76,6 +75,8 @@ void StackCopy::copy_sample(StackSample sample) {
   if (!sample.bytes.empty()) ranges_.emplace(sample_address_, std::move(sample.bytes));
 }
 
+bool StackCopy::is_full() const { return byte_count_ >= kMaxByteCount; }
+
 bool StackCopy::is_unchanged() const {
   return std::ranges::all_of(ranges_, [this](const auto& range) {
     return read_range(range.first, range.second.size()) == range.second;
@@ -88,10 +89,8 @@ std::string_view StackCopy::serve_miss(uint64_t address, size_t size) {
     return {};
   }
   // The read brings in a page that is swapped out, with a timeout.
-  if (is_frozen_ || !status_ || byte_count_ >= kMaxByteCount ||
-      source_->read_with_timeout(address, 1).empty())
-    return {};
-  add_resident_range(address);
+  if (is_frozen_ || !status_ || is_full() || source_->read_with_timeout(address, 1).empty()) return {};
+  add_resident_range(address, miss_size_);
   if (find_bytes(address).empty()) add_range(address, size);
   has_missed_ = true;
   return find_bytes(address);

@@ -13,7 +13,11 @@ namespace tgfs::process {
 // pages that the next copy must include.
 class StackCopy : public unwind::Memory {
  public:
-  explicit StackCopy(RemoteMemory& source) : source_(&source) {}
+  static constexpr size_t kRangeBytes = size_t{64} << 10;
+
+  // A miss copies up to `miss_size` bytes.
+  explicit StackCopy(RemoteMemory& source, size_t miss_size = kRangeBytes)
+      : source_(&source), miss_size_(miss_size) {}
 
   // Copies the top of the stack, and again every range that it held before. The thread must not run
   // meanwhile. A plausible `expected_end` saves the search for the end of the top.
@@ -22,6 +26,8 @@ class StackCopy : public unwind::Memory {
   // Whether the process's memory still equals the copy.
   bool is_unchanged() const;
   size_t count_bytes() const { return byte_count_; }
+  // Whether its size makes a miss fail.
+  bool is_full() const;
   // ENOMEM if the process's budget has refused a part of the copy.
   const Status& get_status() const { return status_; }
 
@@ -43,11 +49,12 @@ class StackCopy : public unwind::Memory {
   std::string_view find_bytes(uint64_t address) const;
   std::string read_range(uint64_t address, size_t size) const;
   // Adds resident pages from `address` on, up to the next range.
-  void add_resident_range(uint64_t address);
+  void add_resident_range(uint64_t address, size_t max_size = kRangeBytes);
   void add_range(uint64_t address, size_t size);
   std::string_view serve_miss(uint64_t address, size_t size);
 
   RemoteMemory* source_;
+  size_t miss_size_;
   MemoryReservation memory_{get_process_budget()};
   Status status_;
   std::map<uint64_t, std::string> ranges_;  // By start. Disjoint, and not empty.

@@ -1,0 +1,1 @@
+tgfs_add_module(values tgfs_sets tgfs_unwind)

@@ -1,0 +1,1 @@
+tgfs_add_unit_test(values tgfs_values)
