@@ -9,6 +9,7 @@
 #include "tgfs/file_commands.h"
 #include "tgfs/file_tools/file_tools.h"
 #include "tgfs/launch/commands.h"
+#include "tgfs/stacks/gdb_command.h"
 #include "tgfs/stacks/stacks_command.h"
 
 int main(int argument_count, char** arguments) {
@@ -28,6 +29,7 @@ int main(int argument_count, char** arguments) {
   tgfs::add_stacks_command(command_line);
   tgfs::add_diagnose_command(command_line);
   tgfs::add_watch_command(command_line);
+  tgfs::add_gdb_command(command_line);
   tgfs::tools::add_top_command(command_line);
   tgfs::tools::add_grep_command(command_line);
   tgfs::tools::add_tail_command(command_line);

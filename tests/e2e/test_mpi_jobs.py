@@ -78,3 +78,12 @@ def test_wrapper_and_helper_are_not_ranks(session, tmp_path, implementation):
 def test_tutorial_finds_spinning_line(session, tmp_path):
     session.environment |= MPI_ENVIRONMENT | {"TMPDIR": str(tmp_path)}
     assert "exchange_halo at ring.c:42  [1 rank: 1]" in run_docs_page("docs/tutorial.md", session)
+
+
+@run_in_pid_namespace
+def test_tutorial_finds_bad_array_element(session, tmp_path):
+    session.environment |= MPI_ENVIRONMENT | {"TMPDIR": str(tmp_path)}
+    output = run_docs_page("docs/tutorial-values.md", session)
+    assert re.search(r"neighbors\[0\]: 0\n *neighbors\[1\]: 3\n", output), output
+    assert "\n3\n" in output
+    assert "$1 = 3\n" in output

@@ -17,6 +17,8 @@ PathKind classify_process_path(const Path& path, size_t entry_depth) {
   if (has_literal_component(path, entry_depth - 1, "children") ||
       has_literal_component(path, entry_depth - 1, "threads"))
     return classify_process_path(path, entry_depth + 2);  // children/INDEX/FILE
+  if (path.components.size() == entry_depth && has_literal_component(path, entry_depth - 1, "core"))
+    return PathKind::kExported;  // It is read by ranges too.
   return classify_by_depth(path, entry_depth);
 }
 

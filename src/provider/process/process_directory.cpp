@@ -9,6 +9,7 @@
 #include "provider/process/capture/loaded_files.h"
 #include "provider/process/capture/stack_read.h"
 #include "provider/process/communication.h"
+#include "provider/process/core/core_file.h"
 #include "provider/process/expression_files.h"
 #include "provider/process/facts.h"
 #include "provider/process/variables.h"
@@ -21,6 +22,7 @@ using enum symbols::FrameStyle;
 using enum ThreadSelection;
 
 constexpr std::string_view kChildrenName = "children";
+constexpr std::string_view kCoreName = "core";
 constexpr std::string_view kThreadsName = "threads";
 
 enum class Content : uint8_t {
@@ -306,6 +308,33 @@ class EventFile : public ProcessEntry {
   std::shared_ptr<EventQueue> queue_;
 };
 
+class CoreFile : public ProcessEntry {
+ public:
+  explicit CoreFile(const ProcessEntry& directory)
+      : ProcessEntry(directory), reader_(process_, {state_, &state_->modules}) {}
+
+  Attributes get_attributes() const override { return kReadOnlyFileAttributes; }
+  std::optional<uint64_t> get_size() const override { return 0; }
+  std::optional<FileVersion> get_version() const override { return reader_.get_initial_version(); }
+  uint64_t get_call_key(std::span<const std::string> /*relative_path*/) const override {
+    return make_call_key(kCoreName);
+  }
+  Result<Bytes> read(const ByteRange& range, Blocking blocking) override {
+    return check_read(blocking).and_then([&] { return reader_.read(range); });
+  }
+  Status read_parts(const ByteRange& range, Blocking blocking, const PartVisitor& visit) override {
+    return check_read(blocking).and_then([&] { return reader_.read_parts(range, visit); });
+  }
+
+ private:
+  Status check_read(Blocking blocking) const {
+    return blocking == Blocking::kAllowed ? check_rank(blocking, /*needs_new_scan=*/false)
+                                          : make_would_block_error();
+  }
+
+  CoreReader reader_;
+};
+
 // Has a file of every name and lists none, so that only a read examines the process.
 class ExpressionDirectory : public ProcessEntry {
  public:
@@ -399,6 +428,7 @@ class ProcessDirectory : public ProcessEntry {
   Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override {
     if (has_children_directory_ && name == kChildrenName) return open_children_directory(blocking);
     if (name == kKernelStackType.name) return std::make_shared<ProcessFile>(*this, kKernelStackType);
+    if (name == kCoreName) return std::make_shared<CoreFile>(*this);
     if (name == kThreadsName) return open_threads_directory(blocking);
     if (name == kEventsFileName) {
       if (blocking == Blocking::kForbidden) return make_would_block_error();
@@ -413,6 +443,7 @@ class ProcessDirectory : public ProcessEntry {
 
   Result<Listing> list_children(Blocking /*blocking*/) override {
     Listing entries{{std::string(kThreadsName), kDirectoryAttributes}};
+    entries.push_back({std::string(kCoreName), kReadOnlyFileAttributes});
     entries.push_back({std::string(kEventsFileName), kReadOnlyFileAttributes});
     if (has_children_directory_) entries.push_back({std::string(kChildrenName), kDirectoryAttributes});
     for (const FileType& type : kFileTypes)
