@@ -29,6 +29,8 @@ struct Options {
   size_t fan_out = 32;
   size_t ranks_per_node = 32;
   size_t stack_bytes = 4096;
+  // If not empty, each rank has a stack of each of these sizes. They share their bytes.
+  std::vector<size_t> stack_sizes;
   size_t round_count = 200;
   // Filled before the forks, so the nodes share its pages, as simulated node servers share the workload's
   // table.
@@ -68,7 +70,9 @@ void run_node(const Options& options, const sockaddr_in& parent_address) {
     Reply reply{.node_count = 1};
     for (size_t rank = 0; rank < options.ranks_per_node; ++rank) {
       const size_t offset = (first_stack + rank) % kStackCount * options.stack_bytes;
-      reply.digest = compute_digest(table.substr(offset, options.stack_bytes));
+      if (options.stack_sizes.empty())
+        reply.digest = compute_digest(table.substr(offset, options.stack_bytes));
+      for (const size_t size : options.stack_sizes) reply.digest = compute_digest(table.substr(0, size));
     }
     return reply;
   });
@@ -154,12 +158,15 @@ int main(int argument_count, char** arguments) {
   parser.add_option("--fan-out", options.fan_out, "Fan-out of the forked tree")->check(CLI::Range(2, 65536));
   parser.add_option("--ranks-per-node", options.ranks_per_node, "Stacks that a node digests in each round");
   parser.add_option("--stack-bytes", options.stack_bytes, "Size of a stack");
+  parser.add_option("--stack-sizes", options.stack_sizes, "Instead, the sizes of all stacks of one rank");
   parser.add_option("--rounds", options.round_count, "Timed rounds")->check(CLI::PositiveNumber);
   parser.add_option("--parent", options.parent_address, "HOST:PORT of the parent; omit it for the root");
   parser.add_option("--listen", options.listen_address, "HOST:PORT that children connect to");
   parser.add_option("--remote-children", options.remote_child_count, "Children that are started separately");
   CLI11_PARSE(parser, argument_count, arguments);
-  options.stack_table.assign(tgfs::bench::kStackCount * options.stack_bytes, 'f');
+  options.stack_table.assign(options.stack_sizes.empty() ? tgfs::bench::kStackCount * options.stack_bytes
+                                                         : std::ranges::max(options.stack_sizes),
+                             'f');
   const pid_t first_pid = getpid();
   try {
     tgfs::bench::run_floor(options);

@@ -19,6 +19,7 @@ from tgfs_bench import (
     main_job,
     network_faults,
     resources,
+    training,
 )
 
 # Each of these measures one cluster.
@@ -50,6 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="bench/run", description=__doc__)
     subparsers = parser.add_subparsers(dest="benchmark", required=True, metavar="BENCHMARK")
     descriptions = {name: function.__doc__ for name, function in BENCHMARKS.items()}
+    descriptions["training"] = training.measure_training_job.__doc__
     descriptions["workload"] = "Print the workload that the options describe."
     for name, description in descriptions.items():
         cluster_options.add_options(subparsers.add_parser(name, help=description, description=description))
@@ -76,7 +78,7 @@ def run_benchmark(arguments: argparse.Namespace, node_count: int) -> None:
     workload = cluster_options.load_workload(arguments, node_count)
     figures = {"nodes": workload["node_count"], "ranks": workload["jobs"][0]["rank_count"]}
     if arguments.floor:
-        figures["floor"] = main_job.measure_floor(arguments, workload)
+        figures["floor"] = main_job.run_floor(arguments, workload)
     if arguments.benchmark == "network":
         figures |= network_faults.measure_network_faults(arguments, workload)
     else:
@@ -96,6 +98,9 @@ def main() -> None:
         from tgfs_bench.plot import plot_latencies  # Only this command needs Matplotlib.
 
         plot_latencies(arguments.input, arguments.output)
+    elif arguments.benchmark == "training":
+        for node_count in arguments.nodes:
+            print(json.dumps(training.measure_training_job(arguments, node_count)), flush=True)
     else:
         for node_count in arguments.nodes:
             run_benchmark(arguments, node_count)

@@ -16,7 +16,7 @@ from tgfs_testing.model import check_equal, check_ranks
 from tgfs_testing.ranges import to_array
 
 
-def measure_floor(arguments: argparse.Namespace, workload: Json) -> Json:
+def run_floor(arguments: argparse.Namespace, workload: Json, *options: str) -> Json:
     node_count = workload["node_count"]
     command = [
         str(BUILD_DIRECTORY / "bench/tgfs_floor"),
@@ -24,6 +24,7 @@ def measure_floor(arguments: argparse.Namespace, workload: Json) -> Json:
         f"--ranks-per-node={workload['jobs'][0]['rank_count'] // node_count}",
         f"--rounds={arguments.samples}",
         *([f"--fan-out={arguments.fan_out}"] if arguments.fan_out else []),
+        *options,
     ]
     return dict(json.loads(subprocess.check_output(command)))
 
