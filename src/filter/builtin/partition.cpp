@@ -140,13 +140,28 @@ std::vector<std::string> fold_labels(std::vector<Run>& runs, const NameTable& na
   return names.format_partition(sequence, max_label);
 }
 
-template <typename Element>
-std::vector<std::string> fold_labels(std::vector<Element>& array, const NameTable& names,
-                                     uint32_t max_label) {
-  return names.format_partition(array, max_label);
+std::vector<FoldedMembers> wrap_texts(std::vector<std::string> texts) {
+  std::vector<FoldedMembers> sets;
+  sets.reserve(texts.size());
+  for (std::string& text : texts) sets.push_back({std::move(text)});
+  return sets;
 }
 
 }  // namespace
+
+template <typename Label>
+std::vector<FoldedMembers> fold_label_array(const NameTable& names, std::span<const Label> labels,
+                                            uint32_t label_count, ParallelRunner run_tasks) {
+  if (!can_build_range_lists(names.get_sorted_names(), label_count))
+    return wrap_texts(names.format_partition(labels, label_count));
+  std::vector<FoldedMembers> sets;
+  for (auto& list : build_range_lists(names.get_sorted_names(), labels, label_count, run_tasks))
+    sets.push_back({.lazy_text = std::move(list)});
+  return sets;
+}
+
+template std::vector<FoldedMembers> fold_label_array(const NameTable&, std::span<const uint8_t>, uint32_t,
+                                                     ParallelRunner);
 
 [[gnu::flatten]] std::vector<std::vector<LabelSummary>> Partition::summarize_labels(
     std::span<const EncodedLabels> states) const {
@@ -234,23 +249,15 @@ void Partition::for_each_run(const std::function<void(const Run&)>& visit) {
 }
 
 std::vector<FoldedMembers> Partition::format_members() {
-  std::vector<FoldedMembers> sets;
-  sets.reserve(max_label_);
-  const SortedNames& names = members_.names.get_sorted_names();
-  std::visit(
+  return std::visit(
       [&]<typename Element>(std::vector<Element>& storage) {
         if constexpr (std::is_integral_v<Element>) {
-          if (can_build_range_lists(names, max_label_)) {
-            for (auto& list : build_range_lists<Element>(names, storage, max_label_, run_tasks_))
-              sets.push_back({.lazy_text = std::move(list)});
-            return;
-          }
+          return fold_label_array<Element>(members_.names, storage, max_label_, run_tasks_);
+        } else {
+          return wrap_texts(fold_labels(storage, members_.names, max_label_));
         }
-        for (std::string& text : fold_labels(storage, members_.names, max_label_))
-          sets.push_back({std::move(text)});
       },
       storage_);
-  return sets;
 }
 
 uint64_t Partition::estimate_folding_bytes() const {

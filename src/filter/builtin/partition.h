@@ -26,6 +26,11 @@ struct LabelSummary {
   }
 };
 
+// Returns the folded names of the members with each label below `label_count`. Defined for uint8_t.
+template <typename Label>
+std::vector<FoldedMembers> fold_label_array(const NameTable& names, std::span<const Label> labels,
+                                            uint32_t label_count, ParallelRunner run_tasks);
+
 // Stores runs while they are few, and otherwise an array of 8-bit or 32-bit labels.
 class Partition {
  public:

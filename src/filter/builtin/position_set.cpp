@@ -7,8 +7,8 @@ constexpr uint64_t kBytesPerRun = 2;
 
 size_t get_bitmap_size(uint32_t member_count) { return (size_t{member_count} + 7) / 8; }
 
-// `bitmap` has eight bytes of padding, and `bits` at most 56 bits.
-void set_bits(std::string& bitmap, uint64_t position, uint64_t bits) {
+// `bits` has at most 56 bits.
+void set_bits(char* bitmap, uint64_t position, uint64_t bits) {
   uint64_t word = 0;
   std::memcpy(&word, &bitmap[position / 8], sizeof word);
   word |= bits << position % 8;
@@ -59,6 +59,23 @@ uint32_t PositionSet::count_positions(uint32_t member_count) const {
   return count;
 }
 
+void PositionSet::add_to_bitmap(char* bitmap, uint64_t offset, uint32_t member_count) const {
+  constexpr uint64_t kStepBits = 56;
+  constexpr uint64_t kStepMask = (uint64_t{1} << kStepBits) - 1;
+  if (is_bitmap) {
+    check_bitmap(member_count);
+    for (uint64_t position = 0; position < member_count; position += kStepBits)
+      set_bits(bitmap, offset + position, load_word(position / 8) & kStepMask);
+    return;
+  }
+  visit_runs(member_count, [&](Range run) {
+    for (; run.begin < run.end; run.begin += kStepBits)
+      set_bits(bitmap, offset + run.begin,
+               kStepMask >> (kStepBits - std::min(run.end - run.begin, kStepBits)));
+    return true;
+  });
+}
+
 void PositionSetMerger::add_piece(uint32_t set_index, uint32_t offset, uint32_t member_count,
                                   PositionSet piece) {
   const auto piece_index = static_cast<uint32_t>(pieces_.size());
@@ -87,24 +104,9 @@ PositionSet PositionSetMerger::build_set(uint32_t set_index, uint32_t member_cou
 }
 
 PositionSet PositionSetMerger::build_bitmap(const PieceList& list, uint32_t member_count) {
-  constexpr uint64_t kStepBits = 56;
-  constexpr uint64_t kStepMask = (uint64_t{1} << kStepBits) - 1;
   bitmap_.assign(get_bitmap_size(member_count) + sizeof(uint64_t), '\0');
-  for (uint32_t index = list.first; index != kNoPiece; index = pieces_[index].next) {
-    const Piece& piece = pieces_[index];
-    if (piece.set.is_bitmap) {
-      piece.set.check_bitmap(piece.member_count);
-      for (uint64_t position = 0; position < piece.member_count; position += kStepBits)
-        set_bits(bitmap_, piece.offset + position, piece.set.load_word(position / 8) & kStepMask);
-      continue;
-    }
-    piece.set.visit_runs(piece.member_count, [&](Range run) {
-      for (; run.begin < run.end; run.begin += kStepBits)
-        set_bits(bitmap_, piece.offset + run.begin,
-                 kStepMask >> (kStepBits - std::min(run.end - run.begin, kStepBits)));
-      return true;
-    });
-  }
+  for (uint32_t index = list.first; index != kNoPiece; index = pieces_[index].next)
+    pieces_[index].set.add_to_bitmap(bitmap_.data(), pieces_[index].offset, pieces_[index].member_count);
   return {std::string_view(bitmap_).substr(0, get_bitmap_size(member_count)), true};
 }
 

@@ -45,6 +45,9 @@ struct PositionSet {
     }
   }
 
+  // Sets the bits from `offset` of `bitmap`, which has eight bytes of padding.
+  void add_to_bitmap(char* bitmap, uint64_t offset, uint32_t member_count) const;
+
   void check_bitmap(uint32_t member_count) const;
   // Returns up to 64 bits of the bitmap from byte `offset`.
   uint64_t load_word(size_t offset) const {

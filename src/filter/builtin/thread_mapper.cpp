@@ -12,17 +12,24 @@ constexpr std::string_view kIndentation = "  ";
 // Returns the offset of the first line without indentation after the first line, or the size of `text`.
 size_t find_unindented_line(std::string_view text) {
   using Block = char __attribute__((vector_size(16)));
-  size_t offset = 1;
-  for (; offset + sizeof(Block) <= text.size(); offset += sizeof(Block)) {
+  constexpr size_t kStepBytes = 4 * sizeof(Block);
+  const auto find_matches = [text](size_t offset) {
     Block previous_bytes;
     Block bytes;
     std::memcpy(&previous_bytes, &text[offset - 1], sizeof(Block));
     std::memcpy(&bytes, &text[offset], sizeof(Block));
-    const auto [low, high] =
-        std::bit_cast<std::array<uint64_t, 2>>((previous_bytes == '\n') & (bytes != ' '));
-    if ((low | high) != 0)
-      return offset + (low != 0 ? std::countr_zero(low) : 64 + std::countr_zero(high)) / 8;
-  }
+    return (previous_bytes == '\n') & (bytes != ' ');
+  };
+  const auto has_match = [](auto matches) {
+    const auto [low, high] = std::bit_cast<std::array<uint64_t, 2>>(matches);
+    return (low | high) != 0;
+  };
+  size_t offset = 1;
+  while (offset + kStepBytes <= text.size() &&
+         !has_match(find_matches(offset) | find_matches(offset + sizeof(Block)) |
+                    find_matches(offset + 2 * sizeof(Block)) | find_matches(offset + 3 * sizeof(Block))))
+    offset += kStepBytes;
+  while (offset + sizeof(Block) <= text.size() && !has_match(find_matches(offset))) offset += sizeof(Block);
   while (offset < text.size() && (text[offset - 1] != '\n' || text[offset] == ' ')) ++offset;
   return std::min(offset, text.size());
 }
@@ -39,12 +46,20 @@ class NodeThreads {
       has_function_ids_ = true;
     }
     ThreadRole role = is_child ? ThreadRole::kOfChild : ThreadRole::kMain;
-    if (!text.starts_with(kThreadHeaderPrefix)) return add_thread(text, role, content);
+    if (!text.starts_with(kThreadHeaderPrefix)) {
+      if (latest_.role != role || latest_.frames != text)
+        latest_ = {text, role, find_stack(text, role, content)};
+      return count_latest_thread();
+    }
     while (!text.empty()) {
-      std::string_view frames = text.substr(0, find_unindented_line(text));
-      text.remove_prefix(frames.size());
-      take_line(frames);
-      add_thread(frames, role, content);
+      take_line(text);
+      if (!starts_with_latest_thread(text, role)) {
+        const std::string_view frames =
+            text.substr(0, text.starts_with(' ') ? find_unindented_line(text) : 0);
+        latest_ = {frames, role, find_stack(frames, role, content), frames.ends_with('\n')};
+      }
+      count_latest_thread();
+      text.remove_prefix(latest_.frames.size());
       role = std::max(role, ThreadRole::kOther);
     }
   }
@@ -68,11 +83,21 @@ class NodeThreads {
     ThreadEntry entry;  // Counts the threads of the current member.
   };
 
-  void add_thread(std::string_view frames, ThreadRole role, const Bytes& content) {
-    // The threads of a pool follow each other, and a comparison is cheaper than a digest.
-    if (stacks_.empty() || frames != latest_frames_ || role != stacks_[latest_index_].entry.role)
-      latest_index_ = find_stack(latest_frames_ = frames, role, content);
-    if (stacks_[latest_index_].entry.thread_count++ == 0) member_stacks_.push_back(latest_index_);
+  // The threads of a pool follow each other, and a comparison is cheaper than a search and a digest.
+  struct LatestThread {
+    std::string_view frames;
+    std::optional<ThreadRole> role;
+    uint32_t stack_index = 0;
+    bool has_indented_lines = false;  // And nothing else.
+  };
+
+  bool starts_with_latest_thread(std::string_view text, ThreadRole role) const {
+    return latest_.has_indented_lines && latest_.role == role && text.starts_with(latest_.frames) &&
+           !text.substr(latest_.frames.size()).starts_with(' ');
+  }
+
+  void count_latest_thread() {
+    if (stacks_[latest_.stack_index].entry.thread_count++ == 0) member_stacks_.push_back(latest_.stack_index);
   }
 
   uint32_t find_stack(std::string_view frames, ThreadRole role, const Bytes& content) {
@@ -105,8 +130,7 @@ class NodeThreads {
   DigestIndex index_;
   absl::InlinedVector<Stack, 32> stacks_;
   absl::InlinedVector<uint32_t, 32> member_stacks_;
-  std::string_view latest_frames_;
-  uint32_t latest_index_ = 0;
+  LatestThread latest_;
   ThreadTableBuilder builder_;
 };
 

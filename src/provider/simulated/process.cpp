@@ -164,24 +164,32 @@ Bytes SimulatedProcess::read_main_stack(StackForm form) const {
 
 Bytes SimulatedProcess::read_all_stacks(StackForm form) const {
   if (get_threads().size() == 1) return read_main_stack(form);
-  constexpr size_t kMaxHeaderBytes = 16;
+  constexpr size_t kMaxIndexDigitCount = 4;
+  constexpr size_t kCacheLineBytes = 64;
   ThreadState thread{get_stack_rank(), process_index_, 0, get_stack_time_ms()};
-  absl::InlinedVector<Bytes, 64> stacks;
-  size_t byte_count = 0;
+  absl::InlinedVector<std::pair<Bytes, uint32_t>, 16> stacks;  // Each with its number of consecutive threads.
+  size_t max_size = 0;
   for (const ThreadRow& threads : get_threads()) {
     const StackRow& row = context_->table->get_stack_row(threads, thread.rank);
-    for (uint32_t index = 0; index < threads.count; ++index, ++thread.thread_index) {
-      stacks.push_back(context_->table->get_stack(row, form, *context_, thread));
-      byte_count += stacks.back().view.size() + kMaxHeaderBytes;
+    const uint32_t step = row.ending_count == 1 ? threads.count : 1;
+    for (uint32_t index = 0; index < threads.count; index += step, thread.thread_index += step) {
+      stacks.emplace_back(context_->table->get_stack(row, form, *context_, thread), step);
+      max_size += step * (stacks.back().first.view.size() + kMaxIndexDigitCount);
     }
   }
-  std::string text;
-  text.reserve(byte_count);
-  for (size_t index = 0; index < stacks.size(); ++index) {
-    text.append("thread ").append(fmt::format_int(index).c_str());
-    text.append(stacks[index].view.substr(kMainThreadHeader.size() - 1));
+  const std::shared_ptr<char[]> buffer(new char[max_size]);  // NOLINT(modernize-avoid-c-arrays)
+  // A node server wakes with cold caches, and the misses of prefetches overlap.
+  for (size_t offset = 0; offset < max_size; offset += kCacheLineBytes)
+    __builtin_prefetch(buffer.get() + offset, 1);
+  char* end = buffer.get();
+  uint32_t thread_index = 0;
+  for (const auto& [stack, thread_count] : stacks) {
+    for (uint32_t index = 0; index < thread_count; ++index) {
+      end = fmt::format_to(end, FMT_COMPILE("thread {}"), thread_index++);
+      end = std::ranges::copy(stack.view.substr(kMainThreadHeader.size() - 1), end).out;
+    }
   }
-  return make_bytes(std::move(text));
+  return {{buffer.get(), end}, buffer};
 }
 
 Bytes SimulatedProcess::read_communication() const {
