@@ -164,6 +164,28 @@ const std::vector<LayoutRow>& get_layout_table() {
       {&Layout::code_name, 336}, {&Layout::code_file, 320}, {&Layout::code_first_line, 352},
       {&Layout::code_line_table, 344}, {&Layout::code_bytecode, 384}, {&Layout::code_bytecode_copies, 392},
       {&Layout::code_local_names, 368}, {&Layout::code_local_kinds, 376}, {&Layout::code_size, 312}}},
+    // Equal in 1 builds from 3.15.1 to 3.15.1.
+    {15, false,
+     {.gil_holder = 8, .gil_locked = 16, .gil_condition = 32, .frame_globals = 24,
+      .expected_frame_size = 88, .generator_owner = 1, .first_entry_owner = 3, .code_first_traceable = 192,
+      .code_global_names = 32, .expected_code_size = 216, .cell_kind_mask = 192, .object_type = 8,
+      .object_length = 16, .type_name = 24, .type_flags = 168, .type_base = 256, .type_members = 240,
+      .type_instance_size = 32, .type_dict_offset = 288, .type_shared_keys = 888,
+      .managed_dict_distance = 24, .string_length = 16, .string_state = 32, .string_kind_shift = 2,
+      .string_compact_mask = 32, .string_ascii_mask = 64, .string_ascii_data = 40,
+      .string_compact_data = 56, .string_data_pointer = 56, .bytes_data = 32, .tuple_items = 32,
+      .list_items = 24, .integer_digits = 24, .float_value = 16, .cell_value = 16, .set_length = 24,
+      .dict_length = 16, .dict_keys = 32, .dict_values = 40, .keys_size = 9, .keys_kind = 10,
+      .keys_entry_count = 24, .keys_indices = 32, .values_valid = 3, .values_items = 8},
+     {{&Layout::runtime_interpreters, 40}, {&Layout::interpreter_next, 64},
+      {&Layout::interpreter_threads, 72}, {&Layout::interpreter_gil, 120},
+      {&Layout::interpreter_modules, 96}, {&Layout::thread_next, 192}, {&Layout::thread_pthread, 240},
+      {&Layout::thread_native_id, 248}, {&Layout::thread_frame, 208}, {&Layout::frame_previous, 320},
+      {&Layout::frame_code, 328}, {&Layout::frame_instruction, 336}, {&Layout::frame_owner, 352},
+      {&Layout::frame_bytecode_index, 368}, {&Layout::frame_locals, 344}, {&Layout::frame_size, 312},
+      {&Layout::code_name, 400}, {&Layout::code_file, 384}, {&Layout::code_first_line, 416},
+      {&Layout::code_line_table, 408}, {&Layout::code_bytecode, 448}, {&Layout::code_bytecode_copies, 456},
+      {&Layout::code_local_names, 432}, {&Layout::code_local_kinds, 440}, {&Layout::code_size, 376}}},
   };
   // clang-format on
   return table;

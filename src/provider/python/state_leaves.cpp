@@ -17,6 +17,7 @@ constexpr size_t kMaxNodeCount = 2 * kMaxStateLeafCount;
 constexpr size_t kMaxAttributeCount = 128;
 constexpr size_t kMaxItemCount = 32;
 constexpr size_t kMaxLoopDepth = 4;
+constexpr uint64_t kIntegerTag = 3;  // Py_INT_TAG.
 
 struct Node {
   uint64_t key;
@@ -55,12 +56,20 @@ class LeafCollector {
     add_attributes(make_key(0, "globals"), read_names(reader_, list_named_globals(frame)), 0);
     // The iterators of the enclosing loops are at the bottom of the value stack. Its top is not recorded
     // while the frame runs, and a slot above the top is stale, so the first other object ends the search.
+    // From 3.15 on, a loop has a second slot. Over a sequence, it has no iterator, and a tagged index there.
+    const size_t slot_count = reader_.get_minor_version() >= 15 ? 2 : 1;
     for (size_t index = 0; index < kMaxLoopDepth && locals.value_stack != 0; ++index) {
-      const uint64_t object =
-          remove_reference_tag(reader_.read_word(locals.value_stack + index * sizeof(uint64_t)));
+      const uint64_t slot = locals.value_stack + index * slot_count * sizeof(uint64_t);
+      const uint64_t object = remove_reference_tag(reader_.read_word(slot));
+      const uint64_t position = slot_count == 2 ? reader_.read_word(slot + sizeof(uint64_t)) : 0;
+      const bool has_index = (position & kIntegerTag) == kIntegerTag;
       const bool is_iterator = is_iterator_name(reader_.read_type(object).name);
-      if (reader_.take_failure() || !is_iterator) break;
-      add_node({make_key(index + 1, "loop"), object, 0});
+      if (reader_.take_failure() || (!is_iterator && !has_index)) break;
+      if (is_iterator) {
+        add_node({make_key(index + 1, "loop"), object, 0});
+      } else {
+        leaves_.push_back({make_key(index + 1, "loop"), position >> 2, Kind::kInteger});
+      }
     }
   }
 

@@ -6,7 +6,7 @@ import pytest
 
 from tgfs_testing.conda import get_conda_prefix
 
-VERSIONS = ["debian", "3.9", "3.10", "3.11", "3.12", "3.13", "3.13t", "3.14", "3.14t"]
+VERSIONS = ["debian", "3.9", "3.10", "3.11", "3.12", "3.13", "3.13t", "3.14", "3.14t", "3.15"]
 
 
 @pytest.fixture(params=VERSIONS)

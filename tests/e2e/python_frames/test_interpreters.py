@@ -121,10 +121,7 @@ recurse(100000)
         assert "recurse\n<module>\nload_batch\n" in stack
 
 
-@pytest.mark.parametrize(
-    ("version", "reason"),
-    [("3.8", "the interpreter is older than CPython 3.9"), ("3.15", r"CPython 3.15.\d+ is newer than 3.14")],
-)
+@pytest.mark.parametrize(("version", "reason"), [("3.8", "the interpreter is older than CPython 3.9")])
 def test_unsupported_version_gives_native_frames(version, reason, read_process_file):
     with run_target(get_conda_prefix(f"python={version}") / "bin/python", "-c", WAITING_SOURCE) as process:
         stack = read_process_file(process.pid, "stack")

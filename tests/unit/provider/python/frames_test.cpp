@@ -98,7 +98,7 @@ TEST(LayoutTest, NamesWhyVersionIsUnsupported) {
     return load_interpreter(process, FakeProcess::kStartAddress, version_code).error().message;
   };
   EXPECT_EQ(get_reason(0x030812f0), "the interpreter is older than CPython 3.9");
-  EXPECT_EQ(get_reason(0x036301f0), "CPython 3.99.1 is newer than 3.14");
+  EXPECT_EQ(get_reason(0x036301f0), "CPython 3.99.1 is newer than 3.15");
   EXPECT_EQ(get_reason(0x030c00b2), "CPython 3.12.0 is a prerelease");
   EXPECT_EQ(get_reason(0x030d02f0), "CPython 3.13.2 has no valid _Py_DebugOffsets");
 }
