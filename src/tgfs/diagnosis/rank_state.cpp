@@ -67,8 +67,9 @@ State classify_thread(const Thread& thread, const std::optional<evidence::Call>&
                       const JobContext& context) {
   const bool is_retry = context.has_lock_retries() || (context.has_store_retries() && call);
   // The traffic is that of the whole process. A library's threads may cause it for a call or a condition.
+  // Beside a wait for a device, it may be that of the job's store or of NCCL's monitors.
   const bool causes_traffic =
-      !thread.child_index && thread.wait.kind != WaitKind::kStopped &&
+      !thread.child_index && thread.wait.kind != WaitKind::kStopped && !(call && call->awaits_device) &&
       (call || thread.activity > Activity::kIdle || thread.wait.kind == WaitKind::kCondition);
   if (thread.activity == Activity::kAdvances ||
       (thread.moved_data == Volume::kBulk && !(context.has_store_retries() && call)) ||

@@ -39,7 +39,10 @@ Diagnosis diagnose_ranks(std::initializer_list<RankClass> classes, const char* g
     evidence::Thread thread{.activity = evidence::Activity::kIdle, .location = "main at a.c:1"};
     thread.frames = {thread.location, call};
     if (std::string_view(call) == "read") thread.wait.kind = evidence::WaitKind::kFile;
-    observation.classes.push_back({ranks, {.threads = {thread}}});
+    // As on the rank that serves the store of a large job.
+    const bool has_traffic = std::string_view(call) == kSynchronize;
+    observation.classes.push_back(
+        {ranks, {has_traffic ? evidence::Volume::kBulk : evidence::Volume::kNone, {thread}}});
     communications.push_back({ranks});
     communications.back().communication.gpu_library = gpu_library;
     communications.back().communication.group_counters = counters;
