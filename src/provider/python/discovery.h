@@ -24,6 +24,10 @@ struct Installation {
 // Whether `path` names CPython's own executable or library.
 bool is_interpreter_path(std::string_view path);
 
+// Returns nothing unless the executable or library `image` has a supported interpreter.
+std::optional<Interpreter> find_interpreter(unwind::Memory& memory, const unwind::ElfImage& image,
+                                            uint64_t load_bias);
+
 // Remembers what each file contains, by its identity. Thread-safe.
 class InstallationFinder {
  public:

@@ -56,18 +56,29 @@ void add_aliases(const ProcessTree& tree, const std::vector<const Task*>& tasks,
   job.aliases.erase("");
 }
 
-// The ranks of an execute-only or setuid program show no variables, but a launcher's child is probably a
-// rank.
+// The ranks of an execute-only or setuid program show no variables, and neither does Apptainer's `starter`.
+// But a launcher's child is probably a rank.
 void add_unreadable_jobs(const ProcessTree& tree, JobTable& jobs) {
   for (const ProcessInfoPointer& process : tree.get_processes()) {
-    if (!process->is_not_dumpable() || process->has_claims() || process->stat.is_forked) continue;
+    const bool is_container =
+        process->kind == ProgramKind::kWrapper && process->stat.command.starts_with("starter");
+    if (!(process->is_not_dumpable() || is_container) || process->has_claims() || process->stat.is_forked)
+      continue;
     const ProcessInfo* parent = tree.find_parent(*process);
     if (parent == nullptr || !parent->launcher || process->launcher) continue;
     if (parent->launcher->launcher == Launcher::kTgfs) continue;
-    if (std::ranges::any_of(tree.get_children(parent->pid), &ProcessInfo::has_claims)) continue;
+    if (std::ranges::any_of(tree.get_children(parent->pid), &ProcessInfo::has_claims) ||
+        (is_container && std::ranges::any_of(tree.list_descendants(process->pid), &ProcessInfo::has_claims)))
+      continue;
     Job& job = jobs[parent->launcher->job_name.empty() ? "unreadable" : parent->launcher->job_name];
     job.is_listed = true;
-    job.description.absent_ranks.push_back({std::nullopt, explain_access(*process).value_or(Error{})});
+    const Error container_cause{
+        EPERM,
+        fmt::format("PID {} may be a rank, but Apptainer has removed its variables; start it as `timeout 0 "
+                    "apptainer ...`, so that a parent keeps them",
+                    process->pid)};
+    job.description.absent_ranks.push_back(
+        {std::nullopt, is_container ? container_cause : explain_access(*process).value_or(Error{})});
   }
 }
 

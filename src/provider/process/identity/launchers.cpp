@@ -66,13 +66,26 @@ struct JobName {
   std::string suffix;
 };
 
-bool has_loopback_address(const Variables& variables) {
-  const std::string address = absl::AsciiStrToLower(std::string(variables.get_value("MASTER_ADDR")));
+bool is_loopback_host(std::string_view host) {
+  const std::string address = absl::AsciiStrToLower(std::string(host));
   // A connection to the wildcard address also reaches the host itself.
   constexpr auto kAddresses =
       std::to_array<std::string_view>({"::1", "[::1]", "0.0.0.0", "::", "ip6-localhost"});
   return address.starts_with("localhost") || address.starts_with("127.") ||
          std::ranges::count(kAddresses, address) != 0;
+}
+
+bool has_loopback_address(const Variables& variables) {
+  return is_loopback_host(variables.get_value("MASTER_ADDR"));
+}
+
+JobName name_jax_job(const Variables& variables) {
+  const std::string_view address = variables.get_value("JAX_COORDINATOR_ADDRESS");
+  if (address.empty()) return {};
+  const size_t colon = std::min(address.rfind(':'), address.size() - 1);
+  const std::string_view host = address.substr(0, colon);
+  return {fmt::format("jax-{}-{}", host, address.substr(colon + 1)),
+          std::string(is_loopback_host(host) ? variables.get_node_name() : "")};
 }
 
 JobName name_torch_job(const Variables& variables) {
@@ -160,6 +173,11 @@ constexpr auto kLaunchers = std::to_array<LauncherRow>({
     {Launcher::kTgfs, nullptr, "", "", "", "tgfs tgfsd"},
 });
 
+// These count only in a process without another claim, because a script can export them to all its ranks.
+constexpr LauncherRow kJaxRow{Launcher::kJax, name_jax_job, "JAX_PROCESS_ID", "JAX_NUM_PROCESSES"};
+// Lightning's own launcher. Its variables do not state the ranks of the other nodes.
+constexpr LauncherRow kFirstNodeRow{Launcher::kTorchrun, name_torch_job, "LOCAL_RANK", "WORLD_SIZE"};
+
 std::optional<RankClaim> parse_claim(const LauncherRow& row, const Variables& variables) {
   const auto rank = variables.get_number(row.rank_variables);
   if (!rank) return std::nullopt;
@@ -217,6 +235,11 @@ EnvironmentClaims parse_rank_claims(std::string_view environment, std::string_vi
       .slurm_job = sanitize_name(variables.get_value("SLURM_JOB_ID_HET_GROUP_0 SLURM_JOB_ID SLURM_JOBID"))};
   for (const LauncherRow& row : kLaunchers) {
     if (auto claim = parse_claim(row, variables)) result.claims.push_back(std::move(*claim));
+  }
+  if (result.claims.empty()) {
+    auto claim = parse_claim(kJaxRow, variables);
+    if (!claim && variables.get_number("NODE_RANK") == 0U) claim = parse_claim(kFirstNodeRow, variables);
+    if (claim) result.claims.push_back(std::move(*claim));
   }
   for (const RankClaim& claim : result.claims)
     result.local_ranks[claim.launcher] = find_local_ranks(claim, variables);

@@ -23,6 +23,7 @@ enum class Launcher : uint8_t {
   kPals,
   kSlurm,
   kPmi,
+  kJax,   // Only without another claim.
   kTgfs,  // Starts no ranks, and is no rank.
 };
 

@@ -41,6 +41,15 @@ std::optional<uint64_t> LoaderState::find_library(
   return find_object([&](std::string_view path, uint64_t /*load_bias*/) { return is_selected(path); });
 }
 
+void LoaderState::find_image(absl::FunctionRef<bool(std::string_view)> is_selected,
+                             absl::FunctionRef<bool(const unwind::ElfImage&, uint64_t)> visit) const {
+  find_object([&](std::string_view path, uint64_t load_bias) {
+    if (!path.empty() && !is_selected(path)) return false;
+    const auto image = path.empty() ? executable_ : unwind::read_elf_image(memory_, load_bias);
+    return image && visit(*image, load_bias);
+  });
+}
+
 bool LoaderState::may_import(std::span<const std::string_view> names) const {
   bool has_loader = false;
   const auto has_import = [&](std::string_view path, uint64_t load_bias) {

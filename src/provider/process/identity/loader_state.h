@@ -18,6 +18,10 @@ class LoaderState {
 
   // Returns the load bias of the first library whose path satisfies `is_selected`.
   std::optional<uint64_t> find_library(absl::FunctionRef<bool(std::string_view path)> is_selected) const;
+  // Calls `visit` with the executable and with each library whose path satisfies `is_selected`, until it
+  // returns true.
+  void find_image(absl::FunctionRef<bool(std::string_view path)> is_selected,
+                  absl::FunctionRef<bool(const unwind::ElfImage&, uint64_t load_bias)> visit) const;
   // Returns true also if the imports of the executable or of a library are unknown.
   bool may_import(std::span<const std::string_view> names) const;
   // Returns the address of libc's `environ`, or 0.

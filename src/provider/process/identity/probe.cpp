@@ -5,6 +5,7 @@
 
 #include "base/common/digest.h"
 #include "provider/process/capture/remote_memory.h"
+#include "provider/process/identity/framework_ranks.h"
 #include "provider/process/identity/loader_state.h"
 #include "provider/process/identity/spawned_group.h"
 #include "provider/process/polling.h"
@@ -171,8 +172,9 @@ class ProcessProbe {
     auto file = RemoteMemory::open(process_, thread_id_);
     if (!file && !is_denied(file.error())) return forward_error(file);
     if (file) memory_.emplace(std::move(*file));
-    if (Status status = memory_ ? read_added_claims(*memory_) : Status(); !status || !info_.has_claims())
-      return status;
+    if (Status status = memory_ ? read_added_claims(*memory_) : Status(); !status) return status;
+    if (memory_ && !info_.has_claims()) read_framework_claims(*memory_);
+    if (!info_.has_claims()) return {};
     // Loading a library changes the size of the address space, and so does MPI_Init.
     if (std::exchange(info_.searched_virtual_bytes, info_.stat.virtual_bytes) != info_.stat.virtual_bytes) {
       if (info_.library == CommunicationLibrary::kNone) find_communication_library();
@@ -187,6 +189,29 @@ class ProcessProbe {
         std::exchange(info_.imports_virtual_bytes, info_.stat.virtual_bytes) != info_.stat.virtual_bytes)
       info_.can_await_child = get_loader_state(*memory_).may_import(kWaitFunctions);
     return {};
+  }
+
+  // The initialization of a framework starts threads and allocates memory, and then sets its rank.
+  void read_framework_claims(RemoteMemory& memory) {
+    const uint64_t key = info_.stat.virtual_bytes + info_.stat.thread_count;
+    if (std::exchange(info_.framework_search_key, key) != key) info_.framework_search_count = 0;
+    if (info_.stat.thread_count == 1 || info_.framework_search_count == 2) return;
+    ++info_.framework_search_count;
+    const LoaderState& loader = get_loader_state(memory);
+    bool has_jax = false;
+    bool has_torch = false;
+    loader.find_library([&](std::string_view path) {
+      has_jax |= path.find("/jaxlib/") != std::string_view::npos;
+      has_torch |= get_file_name(path).starts_with("libtorch");
+      return false;
+    });
+    if ((!has_jax && !has_torch) || !read_initial_environment()) return;
+    const std::string environment = read_variables(memory, info_.variable_addresses, initial_environment_,
+                                                   info_.stat.environment_address);
+    std::string variables = has_jax ? read_jax_variables(memory, loader) : "";
+    if (variables.empty() && has_torch && environment.find("MASTER_PORT=") != std::string::npos)
+      variables = read_torch_variables(memory, loader);
+    if (!variables.empty()) set_initial_claims(variables + environment);
   }
 
   const LoaderState& get_loader_state(unwind::Memory& memory) {

@@ -53,7 +53,10 @@ struct ProcessInfo {
   uint64_t environ_address = 0;              // Of libc's `environ`; 0 if unknown.
   std::vector<uint64_t> variable_addresses;  // The array that `environ` pointed to.
   uint64_t searched_virtual_bytes = 0;       // `stat.virtual_bytes` at the last search for `library`.
-  uint32_t spawned_group_number = 0;         // 0 if unknown.
+  // A rank that only a framework states is searched for twice after each change of this digest of `stat`.
+  uint64_t framework_search_key = 0;
+  uint32_t framework_search_count = 0;
+  uint32_t spawned_group_number = 0;  // 0 if unknown.
 
   uint64_t get_key() const { return make_process_key(pid, stat); }
   bool has_claims() const { return !initial_claims.empty() || !added_claims.empty(); }
