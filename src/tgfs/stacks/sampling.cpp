@@ -13,6 +13,7 @@
 #include "tgfs/stacks/sample_merger.h"
 #include "tgfs/stacks/suspect_devices.h"
 #include "tgfs/stacks/suspect_hosts.h"
+#include "tgfs/stacks/working_threads.h"
 
 namespace tgfs::stacks {
 namespace {
@@ -59,6 +60,17 @@ void find_representatives(client::Session& session, const Options& options, clie
       if (stack_class.ranks.front() == member) stack_class.representative = representative;
     }
   }
+}
+
+// Julia names the code that it generates only on request.
+void print_julia_hint(const Report& report) {
+  const bool needs_hint = std::ranges::any_of(report.classes, [](const StackClass& stack_class) {
+    const auto& frames = stack_class.frames;
+    return std::ranges::count(frames, "[anonymous]") > 0 &&
+           std::ranges::any_of(frames, [](const std::string& frame) { return frame.starts_with("ijl_"); });
+  });
+  if (needs_hint)
+    print_diagnostic("to see the names of Julia's functions, start the job with ENABLE_GDBLISTENER=1");
 }
 
 void complete_suspects(client::Session& session, Options options, client::File& stacks, Report& report) {
@@ -127,6 +139,16 @@ Result<Report> sample_job(client::Session& session, const Options& options, clie
   }
   Report report = merger.take_report();
   report.job = options.job;
+  if (needs_working_threads(options, report)) {
+    if (!options.needs_class_ranks()) {
+      Options with_ranks = options;
+      with_ranks.format = "text";
+      return open_stacks(session, with_ranks).and_then([&](client::File&& stacks) {
+        return sample_job(session, with_ranks, stacks);
+      });
+    }
+    append_working_threads(session, options, report);
+  }
   prune_function_ids(report.classes);
   if (!observer) return report;
   // The stacks are a result by themselves.
@@ -153,6 +175,7 @@ RangeSet find_stopped_ranks(client::Session& session, const Options& options, Re
 
 void complete_report(client::Session& session, const Options& options, client::File& file, Report& report) {
   name_rank_candidates(session, options, report);
+  print_julia_hint(report);
   if (options.format != "folded") {
     const std::optional<std::string> stopped = file.get_survey().value_or(JobSurvey()).stopped_members;
     report.stopped_ranks = stopped ? report.rank_names.parse_set(*stopped) & report.sampled_ranks
