@@ -5,7 +5,6 @@
 #include <cmath>
 #include <cstring>
 #include <limits>
-#include <vector>
 
 namespace tgfs::values {
 namespace {
@@ -90,6 +89,10 @@ class NumberStatistics : public Statistics {
                      format_number(type_, get_bytes(extremes_.max), notation));
   }
 
+ protected:
+  Extremes<Number> extremes_;
+  uint64_t position_ = 0;
+
  private:
   void count_special_values(std::string_view bytes) {
     const auto record = [](Occurrences& occurrences, uint64_t position) {
@@ -105,8 +108,6 @@ class NumberStatistics : public Statistics {
   }
 
   const NumberType type_;
-  Extremes<Number> extremes_;
-  uint64_t position_ = 0;
 };
 
 // For floats of 16 bits.
@@ -116,15 +117,20 @@ class WidenedStatistics final : public NumberStatistics<float> {
   WidenedStatistics() : NumberStatistics({Kind::kFloat, sizeof(float)}) {}
 
   void add_elements(std::string_view bytes) override {
-    static const auto& table = *new std::vector<float>([] {  // Outlives blocked threads.
-      std::vector<float> numbers(UINT16_MAX + 1);
-      for (size_t bits = 0; bits < numbers.size(); ++bits) numbers[bits] = kConvert(bits);
-      return numbers;
-    }());
+    // The bits are a sign and a magnitude. So the extremes of both signs, and a special value if there is any,
+    // are among the extremes of the bits as signed and as unsigned integers.
+    const Extremes<int16_t> signed_bits = find_extremes<int16_t>(bytes);
+    const Extremes<uint16_t> bits = find_extremes<uint16_t>(bytes);
+    const std::array candidates = {kConvert(signed_bits.min), kConvert(signed_bits.max), kConvert(bits.min), kConvert(bits.max)};
+    if (std::ranges::all_of(candidates, [](float number) { return std::isfinite(number); })) {
+      extremes_.add_range(std::ranges::min(candidates), std::ranges::max(candidates));
+      position_ += bytes.size() / sizeof(uint16_t);
+      return;
+    }
     for (std::array<float, 4096> numbers; !bytes.empty();) {
       const size_t count = std::min(numbers.size(), bytes.size() / sizeof(uint16_t));
       for (size_t index = 0; index < count; ++index)
-        numbers[index] = table[load_value<uint16_t>(&bytes[index * sizeof(uint16_t)])];
+        numbers[index] = kConvert(load_value<uint16_t>(&bytes[index * sizeof(uint16_t)]));
       NumberStatistics::add_elements(get_bytes(numbers).substr(0, count * sizeof(float)));
       bytes.remove_prefix(count * sizeof(uint16_t));
     }
