@@ -1,5 +1,6 @@
-// `array_rank COUNT NAN_INDEX` fills an array of ELEMENT, prints its address, and sleeps. A negative index means
-// no NaN. `array_rank --read BYTES PID ADDRESS...` is the floor: one thread for each process copies its array.
+// `array_rank COUNT NAN_INDEX` fills an array of ELEMENT, prints its address, and sleeps. A negative index
+// means no NaN. `array_rank --read BYTES PID ADDRESS...` is the floor: one thread for each process copies its
+// array.
 #define _GNU_SOURCE
 #include <math.h>
 #include <pthread.h>

@@ -1,4 +1,4 @@
-"""Time `summaries/` of all ranks and a plain read of their arrays alternately. Prints each run, in seconds."""
+"""Time `summaries/` of all ranks and a plain read of their arrays alternately, in seconds."""
 
 import argparse
 import contextlib
@@ -36,9 +36,13 @@ def main() -> None:
     with contextlib.ExitStack() as stack:
         session = stack.enter_context(contextlib.closing(Session()))
         program, source = session.directory / "array_rank", Path(__file__).with_name("array_rank.c")
-        subprocess.run(["gcc", "-g", "-O2", f"-DELEMENT={options.type}", "-pthread", "-o", program, source], check=True)
+        subprocess.run(
+            ["gcc", "-g", "-O2", f"-DELEMENT={options.type}", "-pthread", "-o", program, source], check=True
+        )
         ranks = [
-            stack.enter_context(run_rank(program, rank, options.ranks, count, nan_index if rank == nan_rank else -1))
+            stack.enter_context(
+                run_rank(program, rank, options.ranks, count, nan_index if rank == nan_rank else -1)
+            )
             for rank in range(options.ranks)
         ]
         floor_command = [str(program), "--read", str(options.mib << 20)]
@@ -51,12 +55,17 @@ def main() -> None:
             start = time.perf_counter()
             subprocess.run(floor_command, check=True)
             middle = time.perf_counter()
-            report = session.run_json("read", f"jobs/bench/@all:format=json:timeout=120s/summaries/cells[0:{count}]")
+            report = session.run_json(
+                "read", f"jobs/bench/@all:format=json:timeout=120s/summaries/cells[0:{count}]"
+            )
             floor_s, tgfs_s = middle - start, time.perf_counter() - middle
             found = [entry for entry in report["result"] if "nan_count: 0\n" not in entry["content"]]
             assert report["status"] == "complete", report
             assert [entry["members"] for entry in found] == [str(nan_rank)]
-            assert f"min: -1000\nmax: 1000\nnan_count: 1\ninfinity_count: 0\nfirst_nan: [{nan_index}]" in found[0]["content"]
+            assert (
+                f"min: -1000\nmax: 1000\nnan_count: 1\ninfinity_count: 0\nfirst_nan: [{nan_index}]"
+                in found[0]["content"]
+            )
             print(f"{floor_s:.3f}\t{tgfs_s:.3f}\t{tgfs_s / floor_s:.2f}", flush=True)
 
 

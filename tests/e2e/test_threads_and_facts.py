@@ -31,6 +31,10 @@ def test_threads_and_facts_merge(session, require_fuse):
             lambda: read_classes(session, f"{group}/threads/1/stack").keys() == {"0-2"}, "equal stacks"
         )
         assert session.run_json("read", f"{group}/threads/@all/stack")["member_count"] == 9
+        waiters = session.run_json("read", f"{group}/threads/@all:where=name=waiter/stack")
+        assert (
+            waiters["members"]["ok"] == session.run_json("read", f"{group}/threads/@1/stack")["members"]["ok"]
+        )
         assert "name: waiter\n" in (session.mount / "jobs/job/1/threads/1/status").read_text()
 
         session.run("mkdir", "groups/waiters")

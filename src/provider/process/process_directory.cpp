@@ -113,9 +113,8 @@ class ProcessEntry : public Entry {
   Attributes get_attributes() const override { return kDirectoryAttributes; }
   uint64_t get_ordering_key() const override { return process_->get_key(); }
   bool has_exited() const override { return process_->has_exited(); }
-  EntryPointer get_process_directory() const override {
-    return make_process_directory(state_, process_, nullptr);
-  }
+  // Below `threads/N/` it is the thread's, so that `where` examines the thread.
+  EntryPointer get_process_directory() const override;
   const QualifiedRank* get_qualified_rank() const override { return qualified_rank_.get(); }
 
  protected:
@@ -382,6 +381,11 @@ class ThreadDirectory : public ProcessEntry {
     return entries;
   }
 };
+
+EntryPointer ProcessEntry::get_process_directory() const {
+  if (thread_) return std::make_shared<ThreadDirectory>(*this, *thread_);
+  return make_process_directory(state_, process_, nullptr);
+}
 
 // Has the threads that existed at its lookup.
 class ThreadsDirectory : public ProcessEntry {

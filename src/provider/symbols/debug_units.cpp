@@ -58,7 +58,7 @@ class DebugUnits::Table final : public FileTable {
   void add_file(const ElfFilePointer& file, std::vector<std::unique_ptr<SectionReader>>& readers) {
     files_.push_back({file});
     for (const Section& section : file->get_sections()) {
-      const bool is_needed = section.name.starts_with(".debug_") || is_gold_symbol_section(*file, section);
+      const bool is_needed = section.name.starts_with(".debug_") || is_symbol_section(section);
       auto reader = is_needed ? open_section(file, section) : nullptr;
       if (!reader) continue;
       readers.push_back(std::move(reader));

@@ -12,6 +12,8 @@
 namespace tgfs::symbols {
 namespace {
 
+constexpr const char* kGoldSectionName = ".note.gnu.gold-version";
+
 // Adds the address and size of each variable below `scope` that has static storage. The first of a discarded
 // section has the address 0.
 void add_extents(Dwarf_Die scope, std::multimap<uint64_t, uint64_t>& extents, int depth = 0) {
@@ -64,11 +66,30 @@ bool is_symbol_of(std::string_view symbol, Dwarf_Die storage) {
   return symbol.find(fmt::format(".{}", name)) != std::string_view::npos;
 }
 
+std::string_view get_symbol_name(std::span<const char> strings, const Elf64_Sym& symbol) {
+  const auto rest = strings.subspan(std::min<size_t>(symbol.st_name, strings.size()));
+  return {rest.begin(), std::ranges::find(rest, '\0')};
+}
+
+// Its offset is then 0, as that of the first variable, or else negative.
+bool is_discarded_thread_variable(std::span<const char> symbols, std::span<const char> strings,
+                                  uint64_t tls_offset, Dwarf_Die storage) {
+  if (tls_offset != 0) return tls_offset > INT32_MAX;
+  bool has_other_symbol = false;
+  Elf64_Sym symbol{};
+  for (size_t offset = 0; symbols.size() - offset >= sizeof symbol; offset += sizeof symbol) {
+    std::memcpy(&symbol, &symbols[offset], sizeof symbol);
+    if (ELF64_ST_TYPE(symbol.st_info) != STT_TLS || symbol.st_value != 0 || symbol.st_size == 0) continue;
+    if (is_symbol_of(get_symbol_name(strings, symbol), storage)) return false;
+    has_other_symbol = true;
+  }
+  return has_other_symbol;
+}
+
 }  // namespace
 
-bool is_gold_symbol_section(const ElfFile& file, const Section& section) {
-  return (section.name == ".symtab" || section.name == ".strtab") &&
-         std::ranges::count(file.get_sections(), ".note.gnu.gold-version", &Section::name) != 0;
+bool is_symbol_section(const Section& section) {
+  return section.name == ".symtab" || section.name == ".strtab" || section.name == kGoldSectionName;
 }
 
 bool is_discarded_variable(const DwarfFile& file, Dwarf_Die entry, Dwarf_Die storage) {
@@ -76,9 +97,11 @@ bool is_discarded_variable(const DwarfFile& file, Dwarf_Die entry, Dwarf_Die sto
   const std::span<const char> strings = file.find_section(".strtab");
   const VariableLocation location = read_location(entry);
   const unwind::Expression& operations = location.expression.operations;
-  if (symbols.empty() || location.kind != VariableLocation::Kind::kAddress || operations.empty() ||
-      operations.front().atom != DW_OP_addr)
+  if (symbols.empty() || location.kind != VariableLocation::Kind::kAddress || operations.empty())
     return false;
+  if (operations.front().atom == DW_OP_form_tls_address)
+    return is_discarded_thread_variable(symbols, strings, operations.front().number, storage);
+  if (operations.front().atom != DW_OP_addr || file.find_section(kGoldSectionName).empty()) return false;
   bool has_local_symbols = false;
   bool has_other_symbol = false;
   uint64_t code_end = 0;
@@ -91,9 +114,7 @@ bool is_discarded_variable(const DwarfFile& file, Dwarf_Die entry, Dwarf_Die sto
     if (ELF64_ST_TYPE(symbol.st_info) != STT_OBJECT || symbol.st_name >= strings.size() ||
         operations.front().number - symbol.st_value >= std::max<uint64_t>(symbol.st_size, 1))
       continue;
-    const auto rest = strings.subspan(symbol.st_name);
-    const std::string_view name(rest.begin(), std::ranges::find(rest, '\0'));
-    if (is_symbol_of(name, storage)) return false;
+    if (is_symbol_of(get_symbol_name(strings, symbol), storage)) return false;
     has_other_symbol = true;
   }
   Dwarf_Die unit;

@@ -113,10 +113,11 @@ std::vector<Dwarf_Die> list_children(Dwarf_Die entry) {
   return children;
 }
 
-bool is_named_scope(int tag) {
-  return tag == DW_TAG_namespace || tag == DW_TAG_module || tag == DW_TAG_structure_type ||
-         tag == DW_TAG_class_type || tag == DW_TAG_union_type;
+bool is_structure(int tag) {
+  return tag == DW_TAG_structure_type || tag == DW_TAG_class_type || tag == DW_TAG_union_type;
 }
+
+bool is_named_scope(int tag) { return tag == DW_TAG_namespace || tag == DW_TAG_module || is_structure(tag); }
 
 Dwarf_Die find_declaration(Dwarf_Die entry) {
   for (int depth = 0; depth < kMaxEntryDepth; ++depth) {

@@ -32,6 +32,8 @@ bool is_reference(Dwarf_Die type);
 bool has_name(Dwarf_Die entry, std::string_view name);
 
 std::vector<Dwarf_Die> list_children(Dwarf_Die entry);
+// Also true of a class and a union.
+bool is_structure(int tag);
 bool is_named_scope(int tag);
 // Follows the abstract origins and specifications of `entry`.
 Dwarf_Die find_declaration(Dwarf_Die entry);

@@ -8,6 +8,8 @@
 #include <tuple>
 #include <utility>
 
+#include "provider/symbols/type_definitions.h"
+
 namespace tgfs::symbols {
 namespace {
 
@@ -82,7 +84,7 @@ class MemberSearch {
       if (!base || !is_base(member, *base, std::exchange(is_first, false))) continue;
       // A virtual base is one subobject, so its members are hidden on every path to it.
       if (is_hidden && is_virtual_base(member)) hidden_bases_.insert(base->addr);
-      visit_class(*base, enter_member(object, member), is_hidden);
+      visit_class(find_type_definition(*base), enter_member(object, member), is_hidden);
     }
   }
 
@@ -142,7 +144,10 @@ class MemberListing {
           !find_string(member, DW_AT_name).empty()) {
         members.push_back({enter_member(object, member).location});
       } else if (!is_virtual_base(member) || virtual_bases_.insert(inner_type->addr).second) {
-        visit_class(*inner_type, enter_member(object, member));
+        Dwarf_Die base = find_type_definition(*inner_type);
+        if (dwarf_hasattr(&base, DW_AT_declaration) != 0)
+          members.push_back({enter_member(object, member).location});
+        visit_class(base, enter_member(object, member));
       }
     }
   }

@@ -25,6 +25,7 @@ struct NamedMember : Member {
 };
 
 // Returns the members that an object of `type` stores, also those of its anonymous members and base classes.
+// A base class without a definition counts as one member without a name.
 std::vector<NamedMember> list_data_members(Dwarf_Die type);
 
 }  // namespace tgfs::symbols

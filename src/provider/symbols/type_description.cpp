@@ -6,6 +6,7 @@
 #include <cfloat>
 
 #include "base/common/lines.h"
+#include "provider/symbols/type_definitions.h"
 
 namespace tgfs::symbols {
 namespace {
@@ -52,10 +53,6 @@ constexpr auto kSequences = std::to_array<SequenceLayout>({
 });
 
 int get_tag(std::optional<Dwarf_Die> entry) { return entry ? dwarf_tag(&*entry) : 0; }
-
-bool is_structure(int tag) {
-  return tag == DW_TAG_structure_type || tag == DW_TAG_union_type || tag == DW_TAG_class_type;
-}
 
 bool has_pointer_type(const Member& member) {
   return get_tag(find_plain_type(member.entry)) == DW_TAG_pointer_type;
@@ -184,6 +181,10 @@ bool append_dimensions(ArrayType& result, Dwarf_Die array) {
     if (dwarf_tag(&range) != DW_TAG_subrange_type) return false;
     ArrayDimension dimension = make_counted_dimension(read_quantity(range, DW_AT_count, scope));
     if (!dimension.extent) dimension = {.extent = read_quantity(range, DW_AT_upper_bound, scope)};
+    // GNU C ends a structure with such an array to give it any length.
+    if (!result.element.is_fortran &&
+        (find_number(range, DW_AT_count) == 0 || find_number(range, DW_AT_upper_bound) == UINT64_MAX))
+      dimension.extent.reset();
     dimension.lower_bound = read_quantity(range, DW_AT_lower_bound, scope);
     dimension.byte_stride = read_quantity(range, DW_AT_byte_stride, scope);
     result.type.dimensions.push_back(std::move(dimension));
@@ -241,13 +242,15 @@ class TypeDescriber {
 
  private:
   void describe_kind(const TypedEntry& object, Dwarf_Die type, int depth, VariableType& result) {
+    if (needs_parts_) type = find_type_definition(type);
     const int tag = dwarf_tag(&type);
     if (tag == DW_TAG_base_type) return set_number_kind(result, find_number_kind(type, result.size));
     if (tag == DW_TAG_enumeration_type) return describe_enumeration(type, result);
     if (tag == DW_TAG_string_type) return describe_fortran_string(object, type, result);
     if (tag == DW_TAG_pointer_type || is_reference(type))
       return describe_pointer(object, type, depth, result);
-    if (const auto array = find_array_type(object)) return describe_array(*array, depth, result);
+    if (const auto array = find_array_type(object, type, needs_parts_))
+      return describe_array(*array, depth, result);
     if (is_structure(tag)) describe_structure(object, type, depth, result);
   }
 
@@ -289,6 +292,7 @@ class TypeDescriber {
     result.is_allocated = array.type.is_allocated;
     result.dimensions = array.type.dimensions;
     result.children = {describe(array.element, depth + 1)};
+    if (result.children.front().kind == TypeKind::kStructure) result.children.front().size = element_size;
   }
 
   void describe_structure(const TypedEntry& object, Dwarf_Die type, int depth, VariableType& result) {
@@ -300,7 +304,8 @@ class TypeDescriber {
     if (!needs_parts_ || dwarf_hasattr(&type, DW_AT_declaration) != 0) return;
     result.kind = TypeKind::kStructure;
     for (const NamedMember& member : list_data_members(type)) {
-      const std::string_view name = find_string(member.entry, DW_AT_name);
+      std::string_view name = find_string(member.entry, DW_AT_name);
+      if (name.empty()) name = "[base class]";
       if (name.starts_with(object.is_fortran ? "_" : "_vptr")) continue;  // The compiler's own.
       if (byte_count_ >= kMaxDescriptionBytes) {
         result.children.push_back({.name = "too many", .member_name = "[omitted members]"});
@@ -346,27 +351,29 @@ VariableType describe_type(const TypedEntry& object, bool needs_parts) {
   return TypeDescriber(needs_parts).describe(object, 0);
 }
 
-std::optional<ArrayType> find_array_type(const TypedEntry& object) {
-  const auto type = find_plain_type(object.entry);
-  if (!type) return std::nullopt;
+std::optional<ArrayType> find_array_type(const TypedEntry& object, Dwarf_Die type, bool needs_definitions) {
   ArrayType result{{.kind = TypeKind::kArray}, object};
   if (get_tag(type) == DW_TAG_array_type) {
-    result.type.data_address = read_quantity(*type, DW_AT_data_location, object.scope);
-    result.type.is_allocated = read_quantity(*type, DW_AT_allocated, object.scope);
+    result.type.data_address = read_quantity(type, DW_AT_data_location, object.scope);
+    result.type.is_allocated = read_quantity(type, DW_AT_allocated, object.scope);
     if (!result.type.is_allocated)
-      result.type.is_allocated = read_quantity(*type, DW_AT_associated, object.scope);
-    if (!append_dimensions(result, *type) || result.type.dimensions.empty()) return std::nullopt;
+      result.type.is_allocated = read_quantity(type, DW_AT_associated, object.scope);
+    if (!append_dimensions(result, type) || result.type.dimensions.empty()) return std::nullopt;
   } else if (get_tag(type) == DW_TAG_pointer_type) {
-    const auto target = find_plain_type(*type);
+    const auto target = find_plain_type(type);
     if (!target || object.is_fortran) return std::nullopt;
     result.type.data_address = make_load();
     result.type.dimensions.emplace_back();
-    result.element = object.get_target(*type);
+    result.element = object.get_target(type);
     if (get_tag(target) == DW_TAG_array_type && !append_dimensions(result, *target)) return std::nullopt;
-  } else if (!describe_container(*type, result)) {
+  } else if (!describe_container(type, result)) {
     return std::nullopt;
   }
-  result.type.children.push_back({.size = get_static_size(result.element.entry)});
+  uint64_t element_size = get_static_size(result.element.entry);
+  if (const auto element = find_plain_type(result.element.entry);
+      element && element_size == 0 && needs_definitions && is_structure(get_tag(element)))
+    element_size = find_number(find_type_definition(*element), DW_AT_byte_size).value_or(0);
+  result.type.children.push_back({.size = element_size});
   return result;
 }
 

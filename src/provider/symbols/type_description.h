@@ -29,8 +29,9 @@ struct ArrayType {
   VariableType type;  // Its only child has the size of an element.
   TypedEntry element;
 };
-// A pointer has a first dimension without an extent.
-std::optional<ArrayType> find_array_type(const TypedEntry& object);
+// `type` is that of `object`. A pointer has a first dimension without an extent. With `needs_definitions`,
+// the size of an element may come from another unit.
+std::optional<ArrayType> find_array_type(const TypedEntry& object, Dwarf_Die type, bool needs_definitions);
 
 // Returns the member that holds the value of a type such as `std::array`, `std::unique_ptr` or Fortran's
 // `class`.

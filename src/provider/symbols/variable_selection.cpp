@@ -2,6 +2,8 @@
 
 #include <dwarf.h>
 
+#include "provider/symbols/type_definitions.h"
+
 namespace tgfs::symbols {
 namespace {
 
@@ -9,6 +11,11 @@ using AccessorKind = Accessor::Kind;
 
 // Ends the search for a member in a type that contains or points to itself.
 constexpr int kMaxImplicitStepCount = 16;
+
+std::optional<Dwarf_Die> find_defined_type(const LocatedEntry& object) {
+  const auto type = find_plain_type(object.entry);
+  return type ? std::optional(find_type_definition(*type)) : std::nullopt;
+}
 
 void add_step(LocatedEntry& object, const TypedEntry& result, Accessor accessor) {
   static_cast<TypedEntry&>(object) = result;
@@ -34,14 +41,15 @@ bool follow_pointer(LocatedEntry& object, bool is_reference_only = false) {
 }
 
 bool unwrap_value(LocatedEntry& object) {
-  const auto type = find_plain_type(object.entry);
+  const auto type = find_defined_type(object);
   const auto member = type ? find_wrapped_member(*type) : std::nullopt;
   if (type && member) enter_member(object, *type, *member);
   return member.has_value();
 }
 
 bool open_array(LocatedEntry& object) {
-  auto array = find_array_type(object);
+  const auto type = find_defined_type(object);
+  auto array = type ? find_array_type(object, *type, /*needs_definitions=*/true) : std::nullopt;
   if (!array) return false;
   const size_t dimension_count = array->type.dimensions.size();
   add_step(object, array->element, {AccessorKind::kOpenArray, std::move(array->type)});
@@ -69,7 +77,7 @@ std::vector<LocatedEntry> select_part(const LocatedEntry& object, std::string_vi
   std::vector<LocatedEntry> members;
   for (int count = 0; count < kMaxImplicitStepCount; ++count) {
     if (follow_pointer(part)) continue;
-    const auto type = find_plain_type(part.entry);
+    const auto type = find_defined_type(part);
     if (!type) break;
     for (const Member& member : find_members(*type, name))
       enter_member(members.emplace_back(part), *type, member);

@@ -99,7 +99,7 @@ std::vector<NamedEntry> list_frame_variables(DebugUnits& units, std::span<Dwarf_
       if (name.empty() || name.starts_with("__") || name.find('.') != std::string_view::npos) continue;
       if (variables.size() == kMaxFrameVariableCount) continue;
       NamedEntry variable{{{entry, is_fortran(entry), frame}, read_location(entry, frame)}};
-      if (!units.get_file()->find_section(".symtab").empty() &&
+      if (!variable.location.expression.operations.empty() &&
           is_discarded_variable(*units.get_file(), entry, find_storage(scope, entry)))
         variable.location = {};
       variable.name = prefix + std::string(name);

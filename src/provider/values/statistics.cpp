@@ -117,11 +117,12 @@ class WidenedStatistics final : public NumberStatistics<float> {
   WidenedStatistics() : NumberStatistics({Kind::kFloat, sizeof(float)}) {}
 
   void add_elements(std::string_view bytes) override {
-    // The bits are a sign and a magnitude. So the extremes of both signs, and a special value if there is any,
-    // are among the extremes of the bits as signed and as unsigned integers.
+    // The bits are a sign and a magnitude. So the extremes of both signs, and a special value if there is
+    // any, are among the extremes of the bits as signed and as unsigned integers.
     const Extremes<int16_t> signed_bits = find_extremes<int16_t>(bytes);
     const Extremes<uint16_t> bits = find_extremes<uint16_t>(bytes);
-    const std::array candidates = {kConvert(signed_bits.min), kConvert(signed_bits.max), kConvert(bits.min), kConvert(bits.max)};
+    const std::array candidates = {kConvert(signed_bits.min), kConvert(signed_bits.max), kConvert(bits.min),
+                                   kConvert(bits.max)};
     if (std::ranges::all_of(candidates, [](float number) { return std::isfinite(number); })) {
       extremes_.add_range(std::ranges::min(candidates), std::ranges::max(candidates));
       position_ += bytes.size() / sizeof(uint16_t);

@@ -1,5 +1,6 @@
 """`values/` and `summaries/` of C++ and Fortran."""
 
+import platform
 from pathlib import Path
 
 import pytest
@@ -25,6 +26,10 @@ def test_values_of_cpp(hosts, tmp_path, compiler):
     script = f"""echo '{PLUGIN}' | gcc -g -shared -fPIC -o libplugin.so -xc -
         {compiler} -std=c++20 -g -pthread -o solver {SOURCES}/containers.cpp -Wl,-rpath,{tmp_path}"""
     hosts.start_hosts([build_solver(tmp_path, script)])
+    if (
+        platform.machine() != "x86_64"
+    ):  # No read interrupts a sleep there, so only a stop shows all registers.
+        hosts.session.run("write", "jobs/solver/1/ctl", "stop")
     check_files(
         hosts,
         {
@@ -62,11 +67,10 @@ def test_values_of_cpp(hosts, tmp_path, compiler):
             "nan_count: 0; infinity_count: 1; first_infinity: [70000]",
             "values/matrix[0:100000]": "type: double; shape: [100000, 3]; count: 300000; min: -2; max: 0; "
             "nan_count: 1; infinity_count: 0; first_nan: [66667][0]",
+            "threads/1/values/depth": "11",
+            "values/depth": "10",
         },
     )
-    # Only a stop shows the thread pointer on aarch64.
-    hosts.session.run("write", "jobs/solver/1/ctl", "stop")
-    check_files(hosts, {"threads/1/values/depth": "11", "values/depth": "10"})
     for array, expected_members in (("field[0:300000]", ["0", "1"]), ("field[0:200001]", ["0-1"])):
         report = hosts.session.run_json(
             "read", f"jobs/solver/@all:format=json:field=digest/summaries/{array}"
@@ -102,3 +106,40 @@ def test_values_of_fortran(hosts, tmp_path):
             "nan_count: 1; infinity_count: 0; first_nan: (17,250)",
         },
     )
+
+
+@pytest.mark.parametrize("linker", ["bfd", "gold"])
+def test_types_of_other_units_and_discarded_variables(hosts, tmp_path, linker):
+    units = {
+        "main": """struct handle* create(void); struct handle *handle, *list; struct twice* twice;
+            struct packet { int size; int data[0]; }* packet; __thread int used = 4, unused = 5;
+            extern char second[];
+            int main(void) { list = handle = create(); twice = (void*)second; packet = (void*)handle; used++;
+                             pause(); }""",
+        "first": """struct handle { int level; } handles[2] = {{7}, {8}}; struct twice { int level; } first;
+            struct handle* create(void) { return handles; }""",
+        "second": "struct twice { long other; int level; } second;",
+    }
+    for name, source in units.items():
+        (tmp_path / f"{name}.c").write_text(source)
+    options = f"-w -g -fdata-sections -Wl,--gc-sections -fuse-ld={linker}"
+    hosts.start_hosts([build_solver(tmp_path, f"gcc {options} -o solver main.c first.c second.c")])
+    hosts.session.run("write", "jobs/solver/1/ctl", "stop")
+    expected = {"values/*handle": "level: 7", "globals/handle.level": "7", "values/list[1].level": "8"}
+    expected |= {
+        "values/*twice": "<twice>",
+        "values/twice.level": "!has no global",
+        "values/packet.data[0]": "8",
+    }
+    check_files(hosts, expected | {"values/used": "5", "values/unused": "<optimized out>"})
+
+
+def test_sleep_that_would_start_again_is_not_interrupted(hosts, tmp_path):
+    (tmp_path / "main.c").write_text("""
+        int main(void) { volatile int step = 3; char event[16];
+                         epoll_wait(epoll_create(1), event, 1, 600000); }""")
+    hosts.start_hosts([build_solver(tmp_path, "gcc -w -g -o solver main.c")])
+    ranks = hosts.find_processes(0, "solver")
+    switch_counts = [rank.num_ctx_switches() for rank in ranks]
+    assert hosts.session.run("read", "jobs/solver/1/values/step").stdout in ("3\n", "<unavailable>\n")
+    assert [rank.num_ctx_switches() for rank in ranks] == switch_counts

@@ -127,6 +127,8 @@ Result<CoreMemory> select_core_memory(const Process& process, const RemoteMemory
     if (const Status status = selector.add_region(region); !status) return forward_error(status);
   }
   if (selector.result.segments.empty()) return make_exited_error();
+  if (selector.result.segments.back().addresses.end <= UINT32_MAX)
+    return make_error(ENOTSUP, "a 32-bit process has no core file");
   return std::move(selector.result);
 }
 

@@ -123,7 +123,8 @@ TEST(SummaryTest, DigestDependsOnElementsAndNotOnGaps) {
 TEST(SummaryTest, OrdersHalvesOfEitherSign) {
   constexpr uint16_t kHalf = 0x3800, kOne = 0x3c00, kTwo = 0x4000, kSign = 0x8000;
   const auto expect_extremes = [](std::array<uint16_t, 3> halves, const char* expected) {
-    EXPECT_THAT(summarize_view({std::bit_cast<uint64_t>(halves.data()), {{3, 2}}}, {Kind::kFloat, 2}), testing::HasSubstr(expected));
+    EXPECT_THAT(summarize_view({std::bit_cast<uint64_t>(halves.data()), {{3, 2}}}, {Kind::kFloat, 2}),
+                testing::HasSubstr(expected));
   };
   expect_extremes({kOne, kTwo, kHalf}, "min: 0.5\nmax: 2\n");
   expect_extremes({kSign | kOne, kSign | kTwo, kSign | kHalf}, "min: -2\nmax: -0.5\n");
