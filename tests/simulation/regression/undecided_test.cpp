@@ -4,6 +4,7 @@
 
 #include "race_fixture.h"
 #include "vfs/namespace/file_system.h"
+#include "vfs/namespace/result_store.h"
 
 namespace tgfs::simulation {
 namespace {
@@ -127,14 +128,14 @@ TEST_F(UndecidedTest, UnexaminedProcessMakesOnlyAJobWithoutASizePartial) {
               AllOf(StartsWith("partial"), HasSubstr("PID 7")));
 }
 
-TEST_F(UndecidedTest, PartialWriteFailsAndOnlyItsDescriptorAllowsAnother) {
+// RemoteFileTest checks that a client refuses the next write until it has read the report.
+TEST_F(UndecidedTest, PartialWriteFailsAndGivesItsClientTheReport) {
   pause_daemon(kNode1);
   const OpenFilePointer control = open_file("jobs/sim/@all/ctl", O_RDWR).value();
   EXPECT_EQ(write_mark(control).error().code, EIO);
   EXPECT_THAT(read_file(open_file("results/last").value()), HasSubstr("missing_nodes: sim1"));
-  EXPECT_EQ(write_mark(control).error().code, EIO);
+  EXPECT_THAT(join_chunks(control->take_report()->content.render_chunks()), HasSubstr("missing_nodes: sim1"));
   EXPECT_EQ(effect_count_, 14);
-  read_file(control);
   EXPECT_EQ(write_mark(control).error().code, EIO);
   EXPECT_EQ(effect_count_, 28);
 }
