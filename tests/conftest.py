@@ -47,6 +47,12 @@ def require_fuse():
 
 
 @pytest.fixture
+def disable_restart(monkeypatch):
+    """A front end that the test kills or pauses stays so. It precedes the fixtures that create sessions."""
+    monkeypatch.setenv("TGFS_NO_RESTART", "1")
+
+
+@pytest.fixture
 def session(register_session):
     """A Session that has not been started. `session.start(*up_arguments)` runs `tgfs up`."""
     return register_session(Session())

@@ -4,12 +4,14 @@ add_library(tgfs_node_name_lock STATIC node_name_lock.cpp)
 target_link_libraries(tgfs_node_name_lock PUBLIC tgfs_process tgfs_transport)
 add_library(tgfs_session_record STATIC session_record.cpp)
 target_link_libraries(tgfs_session_record PUBLIC tgfs_overlay tgfs_transport)
+add_library(tgfs_shared_journal STATIC shared_journal.cpp)
+target_link_libraries(tgfs_shared_journal PUBLIC tgfs_common)
 
 file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cpp)
-list(REMOVE_ITEM sources node_name_lock.cpp options.cpp session_record.cpp simulation_plan.cpp)
+list(REMOVE_ITEM sources node_name_lock.cpp options.cpp session_record.cpp shared_journal.cpp simulation_plan.cpp)
 add_executable(tgfsd ${sources})
 target_link_libraries(tgfsd PRIVATE tgfs_anchor tgfs_daemon_options tgfs_exports tgfs_fuse tgfs_plugin tgfs_process tgfs_roles
-                                    tgfs_node_name_lock tgfs_session_record tgfs_socket tgfs_transport)
+                                    tgfs_node_name_lock tgfs_session_record tgfs_shared_journal tgfs_socket tgfs_transport)
 
 # With lazy binding, each forked daemon would have its own copy of the table of library functions.
 target_link_options(tgfsd PRIVATE LINKER:-z,now)

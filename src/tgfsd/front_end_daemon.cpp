@@ -2,12 +2,13 @@
 
 #include <filesystem>
 
+#include "base/common/isolated_fork.h"
 #include "base/common/thread_pool.h"
 #include "provider/process/capture/user_mode_timer.h"
+#include "tgfsd/hang_detector.h"
 #include "tgfsd/mount_daemon.h"
 #include "tgfsd/runtime.h"
 #include "tgfsd/session_record.h"
-#include "vfs/socket/client_server.h"
 
 namespace tgfs {
 namespace {
@@ -79,7 +80,7 @@ Status check_advertised_address(const std::string& front_end_address, const Daem
 
 Status serve_clients(DaemonRuntime& runtime, FrontEnd& front_end, const SessionDirectory& session,
                      const std::shared_ptr<SessionRecord>& record, const DaemonOptions& options,
-                     Startup& startup) {
+                     Startup& startup, const Supervision* supervision) {
   std::unique_ptr<Timer> renewal_timer = runtime.get_loop().create_timer([&] {
     get_background_threads().submit_job([record] { record->renew_record(); });
     renewal_timer->set_expiry(Clock::now() + kRecordRenewalInterval);
@@ -92,35 +93,61 @@ Status serve_clients(DaemonRuntime& runtime, FrontEnd& front_end, const SessionD
     completion.wait_for(kRecordRemovalTimeout);
     runtime.get_environment().request_exit({});
   };
-  FileSystem file_system(front_end.get_group_service());
-  const auto listener = ClientListener::create(session.get_socket_path());
-  if (!listener) return forward_error(listener);
+  FileSystem file_system(front_end.get_group_service(),
+                         supervision != nullptr ? std::make_shared<SharedJournal>(supervision->journal)
+                                                : std::make_shared<StateJournal>());
+  const auto own_listener =
+      supervision == nullptr ? ClientListener::create(session.get_socket_path()) : nullptr;
+  if (!own_listener) return forward_error(own_listener);
   const auto server =
-      create_client_server(runtime.get_loop(), file_system, front_end, **listener, finish_shutdown);
+      create_client_server(runtime.get_loop(), file_system, front_end,
+                           supervision != nullptr ? supervision->listener : **own_listener, finish_shutdown);
   MountProcess mount;
-  if (Status status = mount.start(options, session); !status) return status;
+  if (Status status = supervision == nullptr ? mount.start(options, session) : Status(); !status)
+    return status;
   const DaemonIdentity& identity = runtime.get_config().identity;
   // The record describes the tree of an earlier front end, whose unconfirmed nodes are still on the roster.
   session.remove_state(SavedState::kShutdownRecord);
   if (Status status = session.save_state(SavedState::kAddress, identity.address); !status) return status;
 
+  std::unique_ptr<Timer> heartbeat_timer = runtime.get_loop().create_timer([&] {
+    ++supervision->activity.heartbeat_count;
+    heartbeat_timer->set_expiry(Clock::now() + kHeartbeatInterval);
+  });
+  if (supervision != nullptr) {
+    heartbeat_timer->set_expiry(Clock::now());
+    supervision->activity.phase = FrontEndPhase::kServing;
+    if (!supervision->restart_cause.empty())
+      log_event("{}; this one replaces it", supervision->restart_cause);
+  }
   startup.report_ready(identity.address);
   log_event("tgfs {} listens on {}", TGFS_VERSION, identity.address);
-  return runtime.run(front_end, [&](StopCause cause) {
+  Status status = runtime.run(front_end, [&](StopCause cause) {
     if (cause == StopCause::kSignal && !session.is_deleted())
       return runtime.get_environment().request_exit({});
     front_end.shut_down(StopPolicy::kResumeProven, [&](const auto& /*report*/) { finish_shutdown(); });
   });
+  if (supervision != nullptr) supervision->activity.phase = FrontEndPhase::kExiting;
+  return status;
 }
 
 }  // namespace
 
-Status run_front_end(const DaemonOptions& options, const DaemonSettings& settings, Startup& startup) {
+Status run_front_end(const DaemonOptions& options, Startup& startup, const Supervision* supervision) {
+  const Result<DaemonSettings> loaded_settings = load_settings(options, startup);
+  if (!loaded_settings) return forward_error(loaded_settings);
+  const DaemonSettings& settings = *loaded_settings;
+  // The fork thread closes its copy of the log, which would block once that file system hangs.
+  if (settings.config.plugins) std::ignore = prepare_isolated_forks();
   DaemonRuntime runtime;
   if (Status status = runtime.initialize(settings); !status) return status;
   if (options.is_local_session) get_background_threads().submit_job(process::prepare_user_mode_timers);
   auto config = load_front_end_config(options, settings);
   if (!config) return forward_error(config);
+  // Only `tgfs up` knows the hosts whose daemons and stopped processes a lost roster had.
+  if (supervision != nullptr && !supervision->restart_cause.empty() &&
+      !is_roster_complete(config->saved_roster))
+    return make_error(ESTALE, "the saved roster is lost");
   const auto record = attach_session_record(options, settings, runtime, *config);
   if (!record) return forward_error(record);
   config->run_tasks = run_in_parallel;
@@ -128,7 +155,8 @@ Status run_front_end(const DaemonOptions& options, const DaemonSettings& setting
   const auto front_end =
       create_front_end(runtime.get_environment(), runtime.get_config(), std::move(*config));
   if (!front_end) return forward_error(front_end);
-  Status status = serve_clients(runtime, **front_end, *settings.session, *record, options, startup);
+  Status status =
+      serve_clients(runtime, **front_end, *settings.session, *record, options, startup, supervision);
   log_event("exiting");
   settings.log->flush_output(kLogFlushTimeout);
   return status;

@@ -10,6 +10,7 @@
 #include "provider/process/provider.h"
 #include "tgfsd/anchored_start.h"
 #include "tgfsd/front_end_daemon.h"
+#include "tgfsd/front_end_supervisor.h"
 #include "tgfsd/joining_daemon.h"
 #include "tgfsd/mount_daemon.h"
 #include "tgfsd/node_name_lock.h"
@@ -85,6 +86,8 @@ Status run_daemon(const DaemonOptions& options) {
   Startup startup;
   if (Status status = options.should_detach ? startup.detach() : Status(); !status) return status;
   if (options.mode == DaemonMode::kMount) return run_mount(options, startup);
+  if (options.mode == DaemonMode::kFrontEnd)
+    return options.should_restart ? supervise_front_ends(options, startup) : run_front_end(options, startup);
   // The launcher sends this when the front end is ready.
   if (options.is_local_session && options.mode == DaemonMode::kNode) std::getchar();
   auto settings = load_settings(options, startup);
@@ -92,7 +95,6 @@ Status run_daemon(const DaemonOptions& options) {
   // The fork thread closes its copy of the log, which would block once that file system hangs.
   if (settings->config.plugins && options.mode != DaemonMode::kSimulation)
     std::ignore = prepare_isolated_forks();
-  if (options.mode == DaemonMode::kFrontEnd) return run_front_end(options, *settings, startup);
   if (options.mode == DaemonMode::kSimulation) return run_simulation(options, *settings, startup);
 
   // The admission follows authentication, so a wrong key ends no server, and it precedes the first request.
@@ -131,6 +133,6 @@ int main(int argument_count, char** arguments) {
       return *exit_status;
   }
   const tgfs::Status status = tgfs::run_daemon(*options);
-  if (!status) tgfs::print_error(status.error().message);
+  if (!status && !status.error().message.empty()) tgfs::print_error(status.error().message);
   return status ? EXIT_SUCCESS : EXIT_FAILURE;
 }

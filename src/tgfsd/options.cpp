@@ -133,6 +133,7 @@ Status validate_role_options(const DaemonOptions& options) {
       {"--join-relay", (is_front_end || is_simulation) && !options.join_relay.empty()},
       {"--parent", (is_front_end || is_simulation) && !options.preferred_parent.empty()},
       {"--mount", !is_front_end && !is_mount && !options.mount_point.empty()},
+      {"--restart", !is_front_end && options.should_restart},
       {"--expected-nodes", !is_front_end && !options.expected_nodes.empty()},
       {"--export", !has_nodes && !options.exports.empty()},
       {"--views", !has_nodes && !(options.views_file.empty() && options.views_text.empty())},
@@ -158,6 +159,8 @@ Status validate_options(const DaemonOptions& options) {
   if (!options.join_address.empty() && options.key_file.empty()) {
     return make_error(EINVAL, "--join needs the session key: give --key-file");
   }
+  if (options.should_restart && options.key_file == "-")
+    return make_error(EINVAL, "--restart reads the key again, so it needs a file for --key-file");
   return validate_role_options(options);
 }
 
@@ -168,6 +171,7 @@ std::vector<std::string> format_daemon_arguments(const DaemonOptions& options) {
       fmt::format("--role={}", kModeNames.at(static_cast<size_t>(options.mode)))};
   if (options.should_detach) arguments.emplace_back("--detach");
   if (options.is_local_session) arguments.emplace_back("--local-session");
+  if (options.should_restart) arguments.emplace_back("--restart");
   const DaemonOptions defaults;
   visit_options([&](const char* flag, auto member, const char* /*value_name*/, const char* /*description*/) {
     if (options.*member != defaults.*member) append_option(arguments, flag, options.*member);
@@ -192,6 +196,8 @@ tl::expected<DaemonOptions, int> parse_daemon_arguments(int argument_count, cons
                   "Returns when the daemon is ready, and leaves it running.");
   parser.add_flag("--local-session", options.is_local_session,
                   "For `tgfs up` on one host. A node server joins after a line of standard input.");
+  parser.add_flag("--restart", options.should_restart,
+                  "Front end: runs below a supervisor, which replaces it after a crash or a hang.");
   visit_options([&](const char* flag, auto member, const char* value_name, const char* description) {
     add_option(parser, flag, options.*member)->type_name(value_name)->description(description);
   });

@@ -54,6 +54,7 @@ struct DaemonOptions {
   uint32_t fan_out = 32;           // --fan-out. For the front end and the simulation.
 
   // The front end.
+  bool should_restart = false;              // --restart
   std::vector<std::string> expected_nodes;  // --expected-nodes SET, repeatable. Here: one name an element.
   std::string mount_point;                  // --mount
 

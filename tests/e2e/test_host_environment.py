@@ -15,6 +15,7 @@ from tgfs_testing.session import is_process_alive
 MINIMAL_KERNEL = {"MINIMAL_KERNEL": "1"}
 
 
+@pytest.mark.usefixtures("disable_restart")
 def test_down_keeps_a_session_that_another_host_runs(session):
     """On a shared file system, the PID of the lock's holder can be that of any local process."""
     session.start("--front-end-only", "--listen", "127.0.0.1", mount=False)

@@ -161,6 +161,7 @@ assert os.write(descriptor, b"step") == 4
     assert read_histories(cluster) == {"step\n": "0-1"}
 
 
+@pytest.mark.usefixtures("disable_restart")
 def test_mount_fails_after_a_front_end_crash_and_is_replaced(cluster):
     stacks = cluster.open_job_file("stack")
     cluster.kill_daemons(*cluster.get_daemons("front_end"))

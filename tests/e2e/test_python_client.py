@@ -114,6 +114,7 @@ def test_threads_share_a_session(cluster, client):
     assert list(stacks) == [cluster.model.get_stack(rank) for rank in range(64)]
 
 
+@pytest.mark.usefixtures("disable_restart")
 def test_write_that_timed_out_at_a_paused_front_end_never_runs(cluster, client):
     control = client.open("jobs/sim/@all/ctl", os.O_RDWR, timeout="1s")
     cluster.pause_daemons(*cluster.get_daemons("front_end"))
@@ -124,6 +125,7 @@ def test_write_that_timed_out_at_a_paused_front_end_never_runs(cluster, client):
         check_stacks(session.read("jobs/sim/@all/stack"), cluster.model)
 
 
+@pytest.mark.usefixtures("disable_restart")
 def test_session_outlasts_timeouts_at_a_paused_front_end(cluster, client):
     controls = [client.open("jobs/sim/@all/ctl", os.O_RDWR, timeout="1s") for _ in range(2)]
     stacks = client.open("jobs/sim/@all/stack", timeout="30s")

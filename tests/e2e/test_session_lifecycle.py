@@ -91,6 +91,7 @@ def test_up_returns_when_every_started_daemon_is_up(start_cluster):
 
 
 @pytest.mark.usefixtures("require_fuse")
+@pytest.mark.usefixtures("disable_restart")
 def test_second_up_is_refused_even_if_the_front_end_is_paused(session):
     session.start(*SIMULATION)
     session.pause_daemons("front_end")
@@ -132,6 +133,7 @@ def test_daemons_inherit_no_descriptor(session):
 
 @pytest.mark.usefixtures("require_fuse")
 @pytest.mark.parametrize("front_end_signal", [signal.SIGCONT, signal.SIGSTOP, signal.SIGKILL])
+@pytest.mark.usefixtures("disable_restart")
 def test_down_frees_every_pid(session, front_end_signal):
     session.start(*SIMULATION)
     topology = session.get_topology()
@@ -147,6 +149,7 @@ def test_down_frees_every_pid(session, front_end_signal):
     ("has_crashed", "options", "is_left_stopped"),
     [(False, [], False), (True, [], False), (False, ["--leave-stopped"], True)],
 )
+@pytest.mark.usefixtures("disable_restart")
 def test_down_resumes_stopped_processes(session, sleeping_process, has_crashed, options, is_left_stopped):
     session.start(mount=False)
     session.run("write", f"nodes/@all/proc/{sleeping_process.pid}/ctl", stdin="stop\n")
@@ -158,6 +161,7 @@ def test_down_resumes_stopped_processes(session, sleeping_process, has_crashed, 
 
 
 @pytest.mark.parametrize(("recovery", "expected_status"), [("none", 3), ("remove", 3), ("up", 0)])
+@pytest.mark.usefixtures("disable_restart")
 def test_down_resumes_what_a_killed_node_stopped(session, sleeping_process, recovery, expected_status):
     session.start(mount=False)
     [node] = session.get_daemons("node")
@@ -177,6 +181,7 @@ def test_down_resumes_what_a_killed_node_stopped(session, sleeping_process, reco
 
 @pytest.mark.usefixtures("require_fuse")
 @pytest.mark.parametrize("arguments", [SIMULATION, ()])
+@pytest.mark.usefixtures("disable_restart")
 def test_up_takes_back_the_daemons_of_a_crashed_front_end(session, arguments):
     session.start(*SIMULATION)
     pids = {node.name: node.pid for node in session.get_daemons("node")}
@@ -187,6 +192,7 @@ def test_up_takes_back_the_daemons_of_a_crashed_front_end(session, arguments):
     assert session.read_json("jobs/sim/@all:format=json/stack")["status"] == "complete"
 
 
+@pytest.mark.usefixtures("disable_restart")
 def test_up_starts_a_new_session_if_no_daemon_survived(session):
     session.start(mount=False)
     session.kill_daemons(*session.get_topology())
@@ -233,6 +239,7 @@ def test_status_names_a_dead_node_until_it_is_removed(session):
     assert session.run("status").returncode == 0
 
 
+@pytest.mark.usefixtures("disable_restart")
 def test_diagnostics_time_out_on_a_hung_front_end(session):
     session.start(*SIMULATION, mount=False)
     session.pause_daemons("front_end")

@@ -160,7 +160,9 @@ void GroupManager::start_lookup(const Path& path, Callback<Value> on_done,
                        on_answer =
                            std::move(on_answer)](const Result<AdmissionControl::Ticket>& ticket) mutable {
       if (!ticket) return on_answer(forward_error(ticket));
-      admitted_path.options.timeout -= coordinator_.get_time() - call_time;
+      GroupOptions& options = admitted_path.options;
+      const Duration wait = coordinator_.get_time() - call_time + std::exchange(options.lookup_duration, {});
+      options.timeout = std::max(options.timeout - wait, options.timeout / 4);
       (lookup_.*start)(admitted_path, [this, ticket, on_answer](Result<Value> result) {
         admission_.release_ticket(*ticket);
         on_answer(std::move(result));
@@ -455,10 +457,11 @@ ReadParameters GroupManager::prepare_read(GroupHandle id, const OpenHandle& hand
   // A plug-in renders after the last reply, and needs its share of the timeout for that.
   const Duration render_time =
       filter->may_block() ? std::min(kMaxRenderTime, options.timeout / 5) : Duration{};
+  const Duration timeout = options.timeout - render_time - std::exchange(handles_.at(id).write_wait, {});
   ReadParameters parameters{handle.membership,
                             filter,
                             {handle.files, options.range, options.filter},
-                            coordinator_.compute_deadlines(options.timeout - render_time),
+                            coordinator_.compute_deadlines(std::max(timeout, options.timeout / 20)),
                             options.max_bytes,
                             compute_sharing_key(handle.path)};
   parameters.deadlines.timeout = options.timeout;
@@ -481,7 +484,8 @@ ReadParameters GroupManager::prepare_read(GroupHandle id, const OpenHandle& hand
 void GroupManager::enqueue_read(GroupHandle id, const OpenHandle& handle, const ReadParameters& parameters,
                                 Callback<Report> on_done) {
   const GroupOptions& options = handle.path.options;
-  const TimePoint deadline = coordinator_.compute_deadlines(options.timeout).end;
+  const TimePoint deadline = coordinator_.compute_deadlines(options.timeout).end -
+                             std::min(handle.write_wait, options.timeout * 3 / 4);
   std::optional<SharedCall> call;
   if (!parameters.first_read && is_shareable_path(handle.path)) {
     // Subgroups of one group can have different members.

@@ -48,10 +48,13 @@ class LaunchLock final : public SessionLock {
 
 constexpr struct flock kWholeFileLock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
 
+struct flock make_byte_lock(off_t offset) {
+  return {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = offset, .l_len = 1};
+}
+
 std::string get_lock_path(const std::string& directory) { return directory + "/lock"; }
 
-std::optional<pid_t> find_lock_holder(const FileDescriptor& file) {
-  struct flock lock = kWholeFileLock;
+std::optional<pid_t> find_lock_holder(const FileDescriptor& file, struct flock lock = kWholeFileLock) {
   if (!file || fcntl(file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return std::nullopt;
   return lock.l_pid;
 }
@@ -69,6 +72,7 @@ constexpr std::array kFileNames = {"address",
                                    "launch_hosts",
                                    "launch_timeout",
                                    "launch_workload",
+                                   "replaced_front_end",
                                    "shutdown_record",
                                    "launch_record",
                                    "launch_plan"};
@@ -208,19 +212,30 @@ std::string SessionDirectory::get_log_path(std::string_view name) const {
   return build_log_path(get_log_directory(), name);
 }
 
-Result<std::unique_ptr<SessionLock>> SessionDirectory::acquire_lock() const {
+Result<std::unique_ptr<SessionLock>> SessionDirectory::lock_byte(off_t offset) const {
   const std::string lock_path = get_lock_path(path_);
   FileDescriptor file(::open(lock_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!file) return make_system_error("cannot open " + lock_path);
   has_seen_lock_file_ = true;
-  if (fcntl(file.get(), F_SETLK, &kWholeFileLock) == 0) return std::make_unique<RecordLock>(std::move(file));
-  if (errno != EAGAIN && errno != EACCES) return make_system_error("cannot lock " + lock_path);
+  const struct flock lock = make_byte_lock(offset);
+  const bool is_locked = fcntl(file.get(), F_SETLK, &lock) == 0;
+  if (!is_locked && errno != EAGAIN && errno != EACCES) return make_system_error("cannot lock " + lock_path);
+  const std::optional<pid_t> holder = find_lock_holder(file);
+  if (is_locked && (!holder || (offset == kFrontEndByte && holder == getppid())))
+    return std::make_unique<RecordLock>(std::move(file));
   return make_error(EBUSY, "session {} is already running (front end PID {})", path_,
                     find_front_end_pid().value_or(0));
 }
 
 std::optional<pid_t> SessionDirectory::find_front_end_pid() const {
-  return find_lock_holder(FileDescriptor(::open(get_lock_path(path_).c_str(), O_RDONLY | O_CLOEXEC)));
+  const FileDescriptor file(::open(get_lock_path(path_).c_str(), O_RDONLY | O_CLOEXEC));
+  const std::optional<pid_t> pid = find_lock_holder(file, make_byte_lock(kFrontEndByte));
+  return pid ? pid : find_lock_holder(file);
+}
+
+std::optional<pid_t> SessionDirectory::find_supervisor_pid() const {
+  return find_lock_holder(FileDescriptor(::open(get_lock_path(path_).c_str(), O_RDONLY | O_CLOEXEC)),
+                          make_byte_lock(kSupervisorByte));
 }
 
 bool SessionDirectory::has_lock_file() const { return !is_missing(*handle_, "lock"); }

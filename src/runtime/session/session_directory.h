@@ -34,6 +34,7 @@ enum class SavedState : uint8_t {
   kStepHosts,      // The node list of srun.
   kLaunchTimeout,  // `--timeout` in seconds, once the launch has finished.
   kWorkload,
+  kReplacement,  // Why the supervisor has replaced a front end, until `tgfs up` has reported that.
   kShutdownRecord,
   kLaunchRecord,
   kLaunchPlan,
@@ -67,10 +68,13 @@ class SessionDirectory {
   // Returns `logs/<name>.log`.
   std::string get_log_path(std::string_view name) const;
 
-  // Returns EBUSY, naming the PID, if a front end is running.
-  Result<std::unique_ptr<SessionLock>> acquire_lock() const;
-  // Returns the PID of the process that holds the lock, even if it is paused. The holder must not call this.
+  // Returns EBUSY, naming the PID, if a front end or a supervisor other than the caller's parent is running.
+  Result<std::unique_ptr<SessionLock>> acquire_lock() const { return lock_byte(kFrontEndByte); }
+  Result<std::unique_ptr<SessionLock>> acquire_supervisor_lock() const { return lock_byte(kSupervisorByte); }
+  // Each returns the PID of the holder of a lock, even if it is paused. A holder must not call them. Between
+  // two front ends, the first returns the supervisor.
   std::optional<pid_t> find_front_end_pid() const;
+  std::optional<pid_t> find_supervisor_pid() const;
   bool has_lock_file() const;
   // Excludes other `up`, `down` and `remove` commands. Returns EBUSY, naming the PID, after `timeout`.
   Result<std::unique_ptr<SessionLock>> acquire_launch_lock(Duration timeout) const;
@@ -95,7 +99,12 @@ class SessionDirectory {
   bool is_deleted() const;
 
  private:
+  // Offsets in the file `lock`.
+  static constexpr off_t kFrontEndByte = 0;
+  static constexpr off_t kSupervisorByte = 1;
+
   explicit SessionDirectory(std::string path);
+  Result<std::unique_ptr<SessionLock>> lock_byte(off_t offset) const;
 
   std::string path_;
   std::shared_ptr<const FileDescriptor> handle_;

@@ -90,6 +90,7 @@ DaemonOptions make_local_daemon_options(const SessionDirectory& session, const L
     options.workload_file = session.get_state_path(SavedState::kWorkload);
   }
   if (mode == DaemonMode::kFrontEnd) {
+    options.should_restart = plan.should_restart;
     options.mount_point = plan.mount_point;
     options.listen_address = plan.listen_address;
     // A restarted front end must not bring back the nodes that `tgfs remove` took off its roster.

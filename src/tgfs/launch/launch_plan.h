@@ -67,6 +67,7 @@ struct LaunchPlan {
   Duration hedge_delay = DaemonOptions{}.hedge_delay;
   Duration orphan_timeout = DaemonOptions{}.orphan_timeout;
   uint32_t memory_budget_mib = 0;
+  bool should_restart = false;  // Not saved: each `tgfs up` decides it.
   std::shared_ptr<const std::string>
       workload_text;  // Saved in a file of its own, and null after `load_plan`.
 

@@ -254,8 +254,7 @@ void kill_session_process(const std::string& tag, pid_t pid) {
 }
 
 std::optional<pid_t> find_live_front_end(const SessionDirectory& session) {
-  if (const auto pid = session.find_front_end_pid())
-    wait_for_exit(Process::open(*pid), Clock::now() + kRescanInterval);
+  process::wait_until(kRescanInterval, [&] { return !session.find_front_end_pid(); });
   return session.find_front_end_pid();
 }
 
@@ -296,7 +295,7 @@ std::vector<std::string> end_mount_processes(const std::string& tag) {
     mount_points.emplace_back(&arguments[index + option.size()]);
     const auto pinned = Process::open(process.pid);
     for (const int number : {SIGTERM, SIGKILL}) {
-      signal_session_process(tag, process, number);
+      for (const int sent_number : {number, SIGCONT}) signal_session_process(tag, process, sent_number);
       wait_for_exit(pinned, Clock::now() + kShutdownTimeout);
     }
   }
@@ -304,12 +303,17 @@ std::vector<std::string> end_mount_processes(const std::string& tag) {
 }
 
 void kill_front_end(const SessionDirectory& session) {
-  const std::optional<pid_t> pid = find_live_front_end(session);
-  if (!pid) return;
-  const auto front_end = Process::open(*pid);
-  if (session.find_front_end_pid() != pid) return;
-  send_signal(front_end, SIGKILL);
-  wait_for_exit(front_end, Clock::now() + kExitTimeout);
+  if (!find_live_front_end(session)) return;
+  // The supervisor would replace the front end.
+  for (const auto find_pid :
+       {&SessionDirectory::find_supervisor_pid, &SessionDirectory::find_front_end_pid}) {
+    const std::optional<pid_t> pid = (session.*find_pid)();
+    if (!pid) continue;
+    const auto process = Process::open(*pid);
+    if ((session.*find_pid)() != pid) continue;
+    send_signal(process, SIGKILL);
+    wait_for_exit(process, Clock::now() + kExitTimeout);
+  }
 }
 
 }  // namespace tgfs

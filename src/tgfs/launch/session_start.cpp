@@ -191,6 +191,7 @@ Result<ExitStatus> recover_session(const SessionDirectory& session, LaunchPlan p
   if (checked && !has_saved_roster(session) && !plan.hosts.empty())
     checked = save_inherited_hosts(session, plan.hosts);
   if (!checked) return forward_error(checked);
+  plan.should_restart = request.plan.should_restart;
   // The plan lacks the mount of a front end that was started with `tgfsd`.
   const std::string saved_mount_point = session.load_state(SavedState::kMountPoint).value_or("");
   if (plan.mount_point.empty()) plan.mount_point = saved_mount_point;
@@ -232,6 +233,27 @@ bool can_recover(const SessionDirectory& session, const LaunchPlan& plan) {
   // A requeue has ended the session's run if the start time differs.
   const std::string start_time = load_launch_record(session).slurm_start_time;
   return start_time.empty() || start_time == job->start_time;
+}
+
+// A script that runs `tgfs up` after a crash finds that the supervisor has done the work. Returns `refusal`
+// if it has replaced no front end, and EHOSTUNREACH if no node server is left.
+Result<ExitStatus> report_replacement(const SessionDirectory& session, const StartRequest& request,
+                                      const Error& refusal) {
+  const std::optional<LaunchPlan> plan = load_plan(session);
+  if (!plan || !session.has_state(SavedState::kReplacement)) return tl::unexpected(refusal);
+  const Result<MessagesByName> failures = wait_for_roster(session, std::nullopt, kRecoveryStallTimeout);
+  const auto counters = AdminClient::connect(session.get_path()).and_then([](AdminClient client) {
+    return client.get_counters();
+  });
+  if (!failures || !counters) return failures ? forward_error(counters) : forward_error(failures);
+  if (plan->kind != SessionKind::kFrontEndOnly && get_health_counts(*counters, Role::kNode).up_count == 0)
+    return make_error(EHOSTUNREACH, "no node server is up");
+  if (const Status status = check_same_options(session, *plan, request); !status)
+    return forward_error(status);
+  if (!request.plan.mount_point.empty() && request.plan.mount_point != plan->mount_point)
+    return tl::unexpected(refusal);
+  session.remove_state(SavedState::kReplacement);
+  return report_session(session, *plan, "recovered", *failures);
 }
 
 Status end_previous_session(const SessionDirectory& session, const LaunchPlan& plan) {
@@ -276,10 +298,13 @@ Status check_no_front_end(const SessionDirectory& session) {
 Result<ExitStatus> start_session(const SessionDirectory& session, StartRequest request) {
   const auto lock = session.acquire_launch_lock(Duration::zero());
   if (!lock) return forward_error(lock);
-  const Status is_free =
-      check_no_front_end(session).and_then([&] { return check_same_release(session); }).and_then([&] {
-        return remove_stale_mount(session);
-      });
+  if (const Status vacancy = check_no_front_end(session); !vacancy) {
+    Result<ExitStatus> status = report_replacement(session, request, vacancy.error());
+    const int code = status ? 0 : status.error().code;
+    if (code != EHOSTUNREACH && code != ECONNRESET && code != ECONNREFUSED) return status;
+    kill_front_end(session);
+  }
+  const Status is_free = check_same_release(session).and_then([&] { return remove_stale_mount(session); });
   if (!is_free) return forward_error(is_free);
   const std::string tag = get_session_tag(session);
   const std::optional<LaunchPlan> previous_plan = find_previous_plan(session, request.plan);

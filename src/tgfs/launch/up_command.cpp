@@ -23,6 +23,7 @@ struct UpOptions {
   std::string launcher;
   std::string key_file;
   bool is_front_end_only = false;
+  bool has_no_restart = false;
   Duration timeout = kDefaultLaunchTimeout;
   const CLI::App* command = nullptr;
 };
@@ -80,6 +81,7 @@ Result<StartRequest> resolve_up_options(UpOptions options) {
   if (options.is_front_end_only) options.cluster.plan.kind = SessionKind::kFrontEndOnly;
   Result<LaunchPlan> plan = resolve_cluster_options(options.cluster);
   if (!plan) return forward_error(plan);
+  plan->should_restart = !options.has_no_restart;
   plan->kind = choose_session_kind(options, *plan);
   LaunchRecord record{.has_remote_tgfs_option = options.command->count("--remote-tgfs") > 0};
   const Status resolved = resolve_listed_hosts(options, *plan)
@@ -108,7 +110,8 @@ Result<StartRequest> resolve_up_options(UpOptions options) {
 Result<ExitStatus> run_up(const CommandContext& context, const UpOptions& options) {
   // This comes first, because the check of `--mount` would block on the mount of a paused front end.
   if (const auto existing_session = SessionDirectory::open(context.session_directory)) {
-    if (const Status status = check_no_front_end(*existing_session); !status) return forward_error(status);
+    const Status status = check_no_front_end(*existing_session);
+    if (!status && !existing_session->has_state(SavedState::kReplacement)) return forward_error(status);
   }
   const Result<StartRequest> request = resolve_up_options(options);
   if (!request) return forward_error(request);
@@ -157,6 +160,10 @@ void add_up_command(CommandLine& command_line) {
       [options](const CommandContext& context) { return run_up(context, *options); });
   options->command = &command;
   add_text_option(command, "--mount", "DIR", options->mount_point, "Mounts the namespace on this directory.");
+  command
+      .add_flag("--no-restart", options->has_no_restart,
+                "Leaves a crashed or stopped front end as it is, such as for a debugger.")
+      ->envname("TGFS_NO_RESTART");
   add_cluster_options(command, options->cluster);
   add_host_options(command, *options);
   add_text_option(command, "--listen", "HOST[:PORT]", options->cluster.plan.listen_address,

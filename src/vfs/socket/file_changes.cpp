@@ -20,7 +20,7 @@ client_protocol::FileTraits describe_file(OpenFile& file, int flags) {
 
 bool has_several_operations(OpenFile& file, const client_protocol::ChangeRequest& request) {
   return file.find_mount_writer() != nullptr || request.kind != ChangeKind::kWrite ||
-         request.data.size() > kMaxWriteBytes || file.has_unfinished_input();
+         request.data.size() > kMaxWriteBytes || file.find_group() == nullptr;
 }
 
 void apply_change(OpenFile& file, const client_protocol::ChangeRequest& request, Callback<uint64_t> on_done) {

@@ -3,6 +3,7 @@
 # timeout=2s, and returns by its deadline. The case allows 500 ms more for scheduling. With trigger=0 the front end continues
 # at once.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 echo '{"node_count": 1, "jobs": [{"name": "job", "rank_count": 2, "placement": "block", "stacks": [{"ranks": "0-1", "frames": ["main"]}],
   "delays": [{"ranks": "1", "delay_ms": 1400}]}]}' > workload.json

@@ -2,6 +2,7 @@
 # A call was canceled on a paused front end, which continues 4.8 s into the next read. That read has a slow member and
 # timeout=5s, so it returns within 7 s; two timeouts would give 9.1 s. With trigger=0 no call was canceled.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 echo '{"node_count": 1, "jobs": [{"name": "job", "rank_count": 2, "placement": "block", "stacks": [{"ranks": "0-1", "frames": ["main"]}],
   "delays": [{"ranks": "1", "delay_ms": 4300}]}]}' > workload.json

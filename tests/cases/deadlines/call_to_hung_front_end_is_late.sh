@@ -3,6 +3,7 @@
 # timeout=1s returns by its deadline. The case allows 1 s more for scheduling. With trigger=0 they share the namespace.
 # user: root
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 start_session --simulate 1
 wrapper=()

@@ -2,6 +2,7 @@
 # The block of `create_group` ends while the front end is paused for 5 s. The group is removed at the latest by the
 # session's next call. With trigger=0 the front end is not paused.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 start_session --simulate 2
 run_command python3 - $trigger "$(get_daemon_pid front_end)" << 'END'

@@ -2,6 +2,7 @@
 # A `stop` succeeds. The `resume` on the same file is canceled, because the front end is paused for its timeout. The next
 # read must not return the complete report of the `stop`. With trigger=0 the front end is not paused.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 start_job 1 sleep 600
 wait_until_idle

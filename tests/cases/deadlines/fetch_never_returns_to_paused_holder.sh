@@ -4,6 +4,7 @@
 # exclusive: yes
 trigger=1
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 mkdir -p hosts/sim{0..3}
 seq 7000000 > hosts/sim0/data
 ln hosts/sim0/data hosts/sim1/data

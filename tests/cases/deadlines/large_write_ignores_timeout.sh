@@ -2,6 +2,7 @@
 # With the front end paused, a library write of 8 MiB to one exported file fails with ETIMEDOUT 2 s after its path's
 # timeout, as a small one does.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 
 mkdir data

@@ -2,6 +2,7 @@
 # The front end is paused. A library write of 500 KiB with timeout=1s returns by its deadline. The case allows 1 s more for
 # scheduling. With trigger=0 the write has 1 KiB.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 mkdir export
 touch export/file

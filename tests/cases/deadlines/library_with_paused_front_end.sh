@@ -2,6 +2,7 @@
 # The front end is paused. A library read with timeout=1s must return by its deadline. The case
 # allows 500 ms more for scheduling.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 start_session --simulate 2
 run_command python3 -c 'import os, signal, sys, time, tgfs

@@ -3,6 +3,7 @@
 # an error by its deadline.
 # user: root
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 start_mounted_session --simulate 2
 front_end_pid=$(get_daemon_pid front_end)

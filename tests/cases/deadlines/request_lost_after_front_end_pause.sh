@@ -2,6 +2,7 @@
 # The front end is paused for 9 s while a write with timeout=15s waits for ranks that take 9.5 s, and then serves
 # another client. The relays keep the write's requests, so it is complete.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 cat > workload.json << 'END'
 {"node_count": 160, "jobs": [

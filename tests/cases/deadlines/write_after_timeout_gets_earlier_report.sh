@@ -2,6 +2,7 @@
 # A `stop` times out, because the front end is paused while it waits for a paused node. The next Group.write("resume") must
 # not present the report of the `stop` as its own: each rank that it lists as `ok` runs. With trigger=0 the front end is not paused.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 start_session --simulate 2 --ranks-per-node 1
 run_command python3 - $trigger "$(get_daemon_pid sim1)" "$(get_daemon_pid front_end)" << 'END'

@@ -2,6 +2,7 @@
 # The front end dies during a library write. The call gives a report that names its members. With trigger=0 the front end
 # survives.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 start_session --simulate 1
 run_command python3 - $trigger "$(get_daemon_pid front_end)" << 'END'

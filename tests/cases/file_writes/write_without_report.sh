@@ -1,6 +1,7 @@
 #!/bin/bash
 # If the front end crashes during a write, `tgfs write` says that the outcome is unknown.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 cat > workload.json << 'END'
 {"node_count": 2, "jobs": [{"name": "job", "rank_count": 2, "placement": "block",

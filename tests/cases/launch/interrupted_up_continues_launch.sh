@@ -2,6 +2,7 @@
 # An agent that is interrupted while it waits for its relay logs in to no further host.
 # packages: procps
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 use_mock_ssh
 sed -i '2i sleep 0.6' mock_ssh

@@ -29,4 +29,4 @@ wait_until is_mount_process_gone first
 kill -STOP "$(find_mount_pid third)"
 run_tgfs down
 expect_status 0
-expect_equal 'mounts after tgfs down' 0 "$(grep -c fuse.tgfs /proc/mounts || true)"
+expect_equal 'mounts after tgfs down' 0 "$(grep -c " $PWD/.* fuse.tgfs" /proc/mounts || true)"

@@ -2,6 +2,7 @@
 # The hard `ulimit -n` is 1024, and the node has 304 ranks, of which the session has stopped 4. After a crash of the
 # daemons and `tgfs up`, `tgfs down` must resume those 4, even if the new node server lacked descriptors at its start.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 ((!trigger)) || ulimit -n 1024
 start_job 4 sleep 600

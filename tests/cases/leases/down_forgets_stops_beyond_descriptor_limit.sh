@@ -2,6 +2,7 @@
 # A session has stopped 256 ranks, and its daemons crash. `tgfs up` runs in a shell whose hard `ulimit -n` is 256.
 # `tgfs down` must still resume every rank in the stop record, also those that the new node server could not take over.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 start_job 256 sleep 600
 wait_until_idle

@@ -2,6 +2,7 @@
 # The front end's host loses the session directory while a rank is stopped, and `tgfs up` starts a session on the same
 # hosts. The old node server does not resume the rank after the new session has confirmed a `stop`.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 use_mock_ssh same_host
 start_job 1 sleep 600

@@ -2,6 +2,7 @@
 # After a front-end crash, `tgfs up` with the same options replaces a silent node server. The new one takes over the
 # stopped rank, which stays stopped until `down`.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 use_mock_ssh same_host
 start_job 1 sleep 600

@@ -3,6 +3,7 @@
 # `up` starts new ones. Either `stop` is refused, or `down` resumes the rank, or `down` exits with status 3.
 # user: root
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 use_unprivileged_user
 mount --bind "$PWD" "$PWD"  # The session directory stays writable.

@@ -2,6 +2,7 @@
 # `tgfs tail -f` outlasts a pause of the front end above its timeout also if the pause meets one of its writes, as it always does
 # while the output is blocked. With trigger=0 the pause meets a read.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 mkdir export
 seq 30000 > export/log

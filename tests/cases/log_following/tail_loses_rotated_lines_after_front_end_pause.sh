@@ -2,6 +2,7 @@
 # `tgfs tail -f` prints the last lines of a log that is rotated and compressed while its output is blocked, also if the front end is then
 # paused for longer than the timeout. No node server restarts. With trigger=0 there is no pause.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 mkdir export
 seq 30000 > export/log

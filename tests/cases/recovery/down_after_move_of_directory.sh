@@ -1,6 +1,7 @@
 #!/bin/bash
 # After the directory of a crashed session was moved, `tgfs down` resumes the rank.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 start_job 1 sleep 600
 wait_until_idle

@@ -3,6 +3,7 @@
 # it resumes their ranks and ends them.
 # user: root
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 use_unprivileged_user
 mkdir home

@@ -2,6 +2,7 @@
 # A session crashes with a stopped rank on n1, and its directory is moved aside. A new session on n2 starts at the old
 # path. `tgfs down` in the moved directory resumes the rank. With trigger=0 the new session has another path.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 use_mock_ssh same_host
 start_job 1 sleep 600

@@ -3,6 +3,7 @@
 # so after a crash and the loss of its directory, a silent node makes results partial. trigger=0 omits the `down`.
 # packages: procps
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 (umask 077; printf '%064d\n' 7 > key)
 kill_and_wait() { kill -KILL "$@"; local pid; for pid; do wait_until test ! -e "/proc/$pid"; done; }

@@ -3,6 +3,7 @@
 # another login host resumes the rank, or keeps the state so that a `down` on the first login host does.
 # user: root
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 use_mock_ssh same_host
 start_job 1 sleep 600

@@ -2,6 +2,7 @@
 # A directory above a running session has become writable for others. `tgfs down` still resumes the rank, also
 # after a front-end crash, because the session directory itself is private. `tgfs up` refuses the directory.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 start_job 1 sleep 600
 wait_until_idle

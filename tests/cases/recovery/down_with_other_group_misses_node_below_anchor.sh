@@ -4,6 +4,7 @@
 # user: root
 # packages: procps
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 use_mock_yama
 if ((trigger)); then group=4242; else group=nogroup; fi

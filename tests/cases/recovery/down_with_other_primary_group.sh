@@ -3,6 +3,7 @@
 # user: root
 # packages: procps
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 use_unprivileged_user
 if ((trigger)); then group=4242; else group=nogroup; fi

@@ -1,6 +1,7 @@
 #!/bin/bash
 # Without a front end and with an empty roster, `tgfs down` logs in to each host of the launch and resumes its ranks.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 use_mock_ssh same_host
 start_job 1 sleep 600

@@ -1,6 +1,7 @@
 #!/bin/bash
 # A rank that a crashed local session has stopped stays stopped until `resume` or `down`, also if the next `up` fails.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 start_job 1 sleep 600
 wait_until_idle

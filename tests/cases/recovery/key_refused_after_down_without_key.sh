@@ -2,6 +2,7 @@
 # A front end that read its key from standard input has crashed, so `tgfs down` lacks the key and keeps the state.
 # `tgfs up --key-file` must still accept that key, as it does without the `down`, so that the session can end.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 (umask 077; printf '%064d\n' 7 > key)
 start_job 1 sleep 600

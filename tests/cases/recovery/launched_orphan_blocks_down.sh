@@ -3,6 +3,7 @@
 # The orphan's `stop` outlasts that session's `stop` and `down`, but not its `resume`. With trigger=0 the new session has the
 # same directory, and so takes over the orphan's `stop`.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 use_mock_ssh same_host
 start_job 1 sleep 600

@@ -2,6 +2,7 @@
 # In a local session, a node server that was restarted with `tgfsd` stops a rank. It crashes together with the front end.
 # After `tgfs up`, `tgfs down` resumes the rank. With trigger=0 the launched node server stops the rank.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 start_job 1 sleep 600
 wait_until_idle

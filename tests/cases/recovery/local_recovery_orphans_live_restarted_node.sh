@@ -2,6 +2,7 @@
 # The node server of a local session was restarted with `tgfsd`, has stopped a rank, and survives a front-end crash.
 # After `tgfs up` and `tgfs down`, the rank runs and no daemon remains. With trigger=0 the node server is not restarted.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 start_job 1 sleep 600
 wait_until_idle

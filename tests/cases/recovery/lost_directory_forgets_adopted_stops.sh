@@ -2,6 +2,7 @@
 # A local session's node server has stopped a rank, and is restarted with `tgfsd`. All daemons crash, and the session directory
 # is deleted. `up` and `down` resume the rank. With trigger=0 the node server is not restarted.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 start_job 1 sleep 600
 wait_until_idle

@@ -2,6 +2,7 @@
 # A crashed session is recovered in its moved directory, and stops a rank. Another session then starts and ends at the
 # old path. The rank stays stopped and the first session stays complete. With trigger=0 that session has another path.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 use_mock_ssh same_host
 start_job 1 sleep 600

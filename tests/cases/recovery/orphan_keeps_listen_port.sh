@@ -2,6 +2,7 @@
 # A node server was started by hand with a fixed --listen port. The front end crashes and loses its directory. The same commands
 # start a new session, whose node server replaces the orphan. With trigger=0 the port is not fixed.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 start_front_end() { start_session --front-end-only --hosts n1 --listen 127.0.0.1:7000; }
 start_node_server() {

@@ -2,6 +2,7 @@
 # A rank is stopped. The front end crashes and loses its directory, and a session with a new key and node server takes its
 # address. That session's `stop` and `down` leave the rank running. With trigger=0 the first node server is killed too.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 start_job 1 sleep 600
 wait_until_idle

@@ -2,6 +2,7 @@
 # After a front-end crash, a session with another key briefly listens on its port. That unauthenticated peer must not end
 # the node servers before --orphan-timeout: the rank stays stopped, and `tgfs up` takes the daemons back.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 use_mock_ssh same_host
 start_job 1 sleep 600

@@ -2,6 +2,7 @@
 # The session was started with TGFS_SSH_COMMAND. After a front-end crash, the same `tgfs up` runs in a shell without that
 # variable. The session keeps its ssh command, so that `down` can resume the rank of a killed node server.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 use_mock_ssh same_host
 mkdir bin

@@ -1,6 +1,7 @@
 #!/bin/bash
 # `tgfs up --key-file NEW_KEY` does not continue a session that has another key.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 for name in old_key new_key; do (umask 077; python3 -c 'import os; print(os.urandom(32).hex())' > "$name"); done
 start_session --front-end-only --hosts n1 --listen 127.0.0.1:7000 --key-file old_key

@@ -2,6 +2,7 @@
 # After a front-end crash, `up` with another --listen or --fan-out applies the option or refuses it, even if it has
 # the default value.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 start_session --simulate 2 --listen 127.0.0.1:7000 --fan-out 4
 front_end_pid=$(get_daemon_pid front_end)

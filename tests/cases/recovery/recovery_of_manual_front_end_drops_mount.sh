@@ -2,6 +2,7 @@
 # After the crash of `tgfsd --role front_end --mount DIR`, a plain `tgfs up` replaces the dead mount.
 # user: root
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 mkdir mnt
 if ((trigger)); then

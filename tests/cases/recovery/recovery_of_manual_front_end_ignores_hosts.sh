@@ -2,6 +2,7 @@
 # After the crash of a front end that was started with `tgfsd`, `tgfs up --front-end-only --hosts n1,n2` is refused, or
 # else results name n2, which has not joined.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 (umask 077; printf 'ab%.0s' {1..32} > own_key)
 options=(--listen 127.0.0.1:7000 --key-file own_key)

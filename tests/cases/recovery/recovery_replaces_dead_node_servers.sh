@@ -1,6 +1,7 @@
 #!/bin/bash
 # After all daemons were killed, `tgfs up` with the same options starts new ones. The rank stays stopped until `down`.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 use_mock_ssh same_host
 start_job 1 sleep 600
 wait_until_idle

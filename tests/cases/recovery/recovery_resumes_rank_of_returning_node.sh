@@ -4,6 +4,7 @@
 # server stays silent.
 # user: root
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 start_remote_host 0.3 1250000
 use_mock_ssh same_host

@@ -2,6 +2,7 @@
 # All daemons crash, and tgfs is installed at another prefix. `tgfs up --hosts` from there recovers the session, because
 # --remote-tgfs was never given. With trigger=0 the old prefix remains.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 use_mock_ssh same_host
 mkdir old_prefix

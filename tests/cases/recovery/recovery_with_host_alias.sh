@@ -1,6 +1,7 @@
 #!/bin/bash
 # After a front-end crash, `tgfs up` with the same options continues the session, also if two names reach one host.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 use_mock_ssh same_host
 hosts=n1

@@ -2,6 +2,7 @@
 # A `tgfs up` that hears from no node server after a front-end crash keeps the session, so `tgfs down` resumes its
 # rank.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 use_mock_ssh same_host
 start_job 1 sleep 600

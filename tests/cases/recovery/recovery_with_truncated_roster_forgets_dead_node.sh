@@ -3,6 +3,7 @@
 # After `tgfs up`, `down` logs in to the host and resumes the rank. With trigger=0 the whole roster is lost.
 # user: root
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 use_mock_ssh
 sed -i '3i if [[ $1 == n1 ]]; then MOCK_MODE=same_host; until [[ -e /tmp/case/may_log_in ]]; do sleep 0.05; done; fi' mock_ssh

@@ -3,6 +3,7 @@
 # node. `down` logs in to the first host and resumes the rank. With trigger=0 the roster remains.
 # user: root
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 start_hosts n1 n2
 ./mock_ssh n1 exec env PMI_JOBID=job PMI_RANK=0 PMI_SIZE=1 sleep 601 &

@@ -2,6 +2,7 @@
 # A node server that was started by hand stops a rank, and crashes with its front end, which loses its roster. After `tgfs up`,
 # `down` resumes the rank, or names the node and exits with status 3. With trigger=0 the roster remains.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 (umask 077; printf '%064d\n' 1 > key)
 start_job 1 sleep 600

@@ -2,6 +2,7 @@
 # `tgfs remove` of a live node is refused, and so changes nothing. The front end later crashes and loses its roster, and `down`
 # cannot log in to the host. The host stays pending, and a further `down` resumes its rank. trigger=0 omits `tgfs remove`.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 use_mock_ssh same_host
 sed -i '2i [[ ! -e /tmp/case/is_login_refused ]] || exit 255' mock_ssh

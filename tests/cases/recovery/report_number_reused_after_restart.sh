@@ -2,6 +2,7 @@
 # A `stop` is partial, and its report is results/N. After a crash of the front end and `tgfs up`, results/N is never
 # the report of another write.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 start_session --simulate 2
 kill_daemon sim1

@@ -2,6 +2,7 @@
 # The roster of a crashed session has the format of another release. `up` and `down` refuse it with the remedy, and change
 # neither the session nor its stopped rank. With trigger=0 the format is this release's.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 start_job 1 sleep 600
 start_session

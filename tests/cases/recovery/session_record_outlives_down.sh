@@ -2,6 +2,7 @@
 # `tgfs down` after a front-end crash removes the session record beside the key, so the next session with that key and
 # address has complete results.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 (umask 077; printf '%064d\n' 7 > key)
 start_session --simulate 4 --key-file key --listen 127.0.0.1:7000

@@ -4,6 +4,7 @@
 # timeout: 1200
 # packages: fuse3 procps strace
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 # Usage: signal_at_each_step SIGNAL SETUP_FUNCTION ARGUMENT_OF_TGFS...
 # For each system call with which the command changes a file, starts a process or sends a request: runs SETUP_FUNCTION,
 # and then the command, which gets SIGNAL at that call. A `tgfs down` must then resume the rank and leave nothing.

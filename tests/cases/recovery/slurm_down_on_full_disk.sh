@@ -3,6 +3,7 @@
 # user: root
 # packages: procps slurm-client slurmctld slurmd
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 start_slurm
 compile_slurm_task

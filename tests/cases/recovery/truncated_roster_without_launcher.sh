@@ -1,6 +1,7 @@
 #!/bin/bash
 # Without a front end and with an empty roster, `tgfs down` resumes the rank of a node server that was started by hand.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 start_job 1 sleep 600
 wait_until_idle
 start_session --front-end-only --hosts n1 --listen 127.0.0.1:7000

@@ -1,6 +1,7 @@
 #!/bin/bash
 # A plain `tgfs up` continues the session of a crashed `tgfsd --role front_end --key-file` with that key.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 start_job 1 sleep 600
 wait_until_idle

@@ -1,6 +1,7 @@
 #!/bin/bash
 # The next session in the moved directory of a crashed one takes over its stopped rank, locally and through ssh.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 use_mock_ssh same_host
 start_job 1 sleep 600
 wait_until_idle

@@ -1,6 +1,7 @@
 #!/bin/bash
 # NUL bytes in the file `epoch`, as after a power loss, do not prevent `tgfs up`.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 start_session
 kill -KILL "$(get_daemon_pid login)" "$(get_daemon_pid front_end)"

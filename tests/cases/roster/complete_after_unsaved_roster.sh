@@ -3,6 +3,7 @@
 # end.
 # user: root
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 mkdir disk
 mount -t tmpfs -o size=1m tmpfs disk

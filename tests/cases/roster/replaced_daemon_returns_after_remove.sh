@@ -1,6 +1,7 @@
 #!/bin/bash
 # A replaced node server does not take its name back after its successor is removed and the front end restarts.
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 start_session --simulate 2
 old_pid=$(get_daemon_pid sim1)

@@ -3,6 +3,7 @@
 # user: root
 # packages: procps
 . "$CASE_COMMON"
+export TGFS_NO_RESTART=1
 trigger=1
 start_hosts n1 n2
 ./mock_ssh n1 'PMI_JOBID=job PMI_RANK=0 PMI_SIZE=2 exec sleep 601' &

@@ -79,7 +79,7 @@ def test_daemons_that_are_cut_off_during_down_end_when_they_return(network, sess
 
 def test_front_end_without_its_directory_notices_daemons_that_are_all_silent(network, session_key):
     key = ["--key-file", network.write_file("home/session_key", session_key, 0o600)]
-    start_front_end = ["tgfs", "up", "--front-end-only", "--listen", "0.0.0.0:7000", *key]
+    start_front_end = ["tgfs", "up", "--no-restart", "--front-end-only", "--listen", "0.0.0.0:7000", *key]
     key = ["--key-file", network.write_file("session_key", session_key, 0o600)]  # Each host has its own home.
     start_nodes = ["tgfsd", "--role=simulation", "--simulate=4", "--join=192.0.2.1:7000", "--detach", *key]
     network.run_command(*start_front_end)

@@ -4,7 +4,7 @@ from tgfs_testing import wait_until
 
 
 def test_down_spares_processes_that_reused_the_pids_of_daemons(network):
-    network.run_command("tgfs", "up")
+    network.run_command("tgfs", "up", "--no-restart")
     pids = [daemon["pid"] for daemon in network.get_daemons().values()]
     network.run_command("kill", "-KILL", *pids)
     wait_until(lambda: not network.list_tgfs_processes())

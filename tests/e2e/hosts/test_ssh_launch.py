@@ -133,10 +133,10 @@ def test_interrupted_up_leaves_no_daemon_on_any_host(network):
 
 
 def test_down_ends_paused_daemons_without_a_front_end(network):
-    network.run_command(*UP_COMMAND)
+    network.run_command(*UP_COMMAND, "--no-restart")
     daemons = network.get_daemons()
     network.run_command("kill", "-KILL", daemons["front_end"]["pid"])
-    assert network.run_command(*UP_COMMAND).stdout.startswith("recovered")
+    assert network.run_command(*UP_COMMAND, "--no-restart").stdout.startswith("recovered")
     assert network.get_responding_nodes() == set(HOSTS)
 
     network.run_command("kill", "-STOP", daemons["cn6"]["pid"], host="cn6")

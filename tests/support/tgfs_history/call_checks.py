@@ -3,10 +3,10 @@
 import statistics
 from collections.abc import Iterator
 
-from tgfs_history.events import Event, Fault, History, Violation
+from tgfs_history.events import SUPERVISED_ROLE, Event, Fault, History, Violation
 
-REPLY_MARGIN_S = 2  # The library waits this long after a call's deadline.
-MIN_PAUSE_S = 1  # The library tolerates a shorter pause.
+DEADLINE_TOLERANCE_S = 0.25  # A client waits this long after a call's deadline.
+MAX_UNSCHEDULED_CALL_COUNT = 3
 MIN_MEDIAN_CALL_COUNT = 8
 MAX_MEDIAN_EXCESS_S = 0.1
 
@@ -17,8 +17,15 @@ def _compute_overlap(faults: list[Fault], kind: str, start: float, end: float) -
     return sum(max(0, min(end, fault.end) - max(start, fault.start)) for fault in matching)
 
 
+def _compute_outage(faults: list[Fault], start: float, end: float) -> float:
+    """Return for how long the front end was paused or being replaced between `start` and `end`."""
+    replacements = (fault for fault in faults if fault.role == SUPERVISED_ROLE)
+    replacement_s = sum(max(0, min(end, fault.end) - max(start, fault.start)) for fault in replacements)
+    return replacement_s + _compute_overlap(faults, "pause", start, end)
+
+
 def check_deadlines(history: History, tolerance_s: float) -> Iterator[Violation]:
-    """The front end enforces deadlines, so the time for which it was paused does not count.
+    """Only an outage of the front end makes a call late, and by at most DEADLINE_TOLERANCE_S.
 
     `tolerance_s` is for single calls that were not scheduled. Most calls that wait must not need it.
     """
@@ -26,8 +33,13 @@ def check_deadlines(history: History, tolerance_s: float) -> Iterator[Violation]
     for event in history.events:
         if not event.timeout_s:
             continue
-        pause_s = _compute_overlap(history.faults, "pause", event.start, event.end)
-        excess_s = event.end - event.start - event.timeout_s - pause_s
+        outage_s = _compute_outage(history.faults, event.start, event.end)
+        # The open of a named group's file, and a select, are several calls.
+        is_one_call = event.kind in ("read", "write") or (
+            event.path.startswith("jobs/") and event.kind == "open"
+        )
+        excused_s = min(outage_s, DEADLINE_TOLERANCE_S + MAX_MEDIAN_EXCESS_S) if is_one_call else outage_s
+        excess_s = event.end - event.start - event.timeout_s - excused_s
         if excess_s > tolerance_s:
             yield Violation("promise 5", f"{event}: returned after {event.end - event.start:.3f} s")
         if excess_s > -event.timeout_s / 4:
@@ -48,31 +60,38 @@ def _is_documented_error(event: Event) -> bool:
     return event.kind in ("open", "select") and event.error == "EHOSTUNREACH"
 
 
-def _is_pause_timeout(event: Event, faults: list[Fault]) -> bool:
-    """Return whether the library timed out on a front end that was paused past the deadline.
+def _is_full_timeout(event: Event) -> bool:
+    return event.error == "ETIMEDOUT" and event.end >= event.start + event.timeout_s + DEADLINE_TOLERANCE_S
 
-    Pauses must account for at least half of the reply margin; scheduling delays may account for the rest.
+
+def _is_outage_error(event: Event, faults: list[Fault]) -> bool:
+    """Return whether an outage of the front end explains the error of `event`."""
+    if _is_full_timeout(event):
+        # An operation that starts late still gets a third of its timeout.
+        outage_s = _compute_outage(faults, event.start, event.end)
+        has_late_outage = _compute_outage(faults, event.start + event.timeout_s * 2 / 3, event.end) > 0
+        return has_late_outage and outage_s >= DEADLINE_TOLERANCE_S / 2
+    # These calls have effects, and so are not repeated at a successor.
+    replacements = [fault for fault in faults if fault.role == SUPERVISED_ROLE]
+    is_lost_change = event.kind in ("manage", "select") and event.error == "ECONNRESET"
+    return is_lost_change and _compute_outage(replacements, event.start, event.end) > 0
+
+
+def check_errors(history: History, tolerance_s: float) -> Iterator[Violation]:
+    """Only a front end that hangs, or has crashed without a supervisor, gives no result.
+
+    If `tolerance_s` allows it, a few calls may time out on a front end that was not scheduled.
     """
-    deadline = event.start + event.timeout_s
-    if event.error == "ETIMEDOUT" and "is stopped" in event.message:
-        # The library has seen the pause, possibly since an earlier call, and skips the margin.
-        pause_s = _compute_overlap(faults, "pause", deadline - MIN_PAUSE_S, event.end)
-        return event.end >= deadline and pause_s >= MIN_PAUSE_S / 2
-    return (
-        event.error == "ETIMEDOUT"
-        and event.end >= deadline + REPLY_MARGIN_S
-        and _compute_overlap(faults, "pause", deadline, event.end) > 0
-        and _compute_overlap(faults, "pause", event.start, event.end) >= REPLY_MARGIN_S / 2
-    )
-
-
-def check_errors(history: History) -> Iterator[Violation]:
-    """Only a front end that hangs, or has crashed since the client connected, gives no result."""
     connection_times: dict[int, float] = {}
+    unscheduled_count = MAX_UNSCHEDULED_CALL_COUNT if tolerance_s > DEADLINE_TOLERANCE_S else 0
     for event in history.events:
         if event.kind == "connect":
             connection_times[event.client] = event.start
-        if not event.error or _is_documented_error(event) or _is_pause_timeout(event, history.faults):
+        if not event.error or _is_documented_error(event) or _is_outage_error(event, history.faults):
             continue
-        if not _compute_overlap(history.faults, "kill", connection_times[event.client], event.end):
-            yield Violation("promise 5", f"{event}: failed with {event.error}: {event.message}")
+        if _compute_overlap(history.faults, "kill", connection_times[event.client], event.end):
+            continue
+        if _is_full_timeout(event) and unscheduled_count > 0:
+            unscheduled_count -= 1
+            continue
+        yield Violation("promise 5", f"{event}: failed with {event.error}: {event.message}")

@@ -122,7 +122,7 @@ class MarkChecker:
         successors = self._get_writes_after(write.end)
         concurrent = self._writes_by_group[write.group] & ~successors & ~self._get_writes_before(write.start)
         for index in _iterate_bits(concurrent):
-            if self._writes[index].report.get("operation", 0) > write.report.get("operation", math.inf):
+            if self._writes[index].report.get("operation", 0) > (write.report.get("operation") or math.inf):
                 successors |= 1 << index
         return successors
 

@@ -14,6 +14,8 @@ from tgfs_testing import Json
 
 FAULTS_FILE_NAME = "faults.json"
 SIGNAL_COUNTS_FILE_NAME = "signal_counts.json"
+# The role in a Fault of a front end that its supervisor replaces. Unlike `front_end`, it excuses no absence.
+SUPERVISED_ROLE = "supervised_front_end"
 
 
 @dataclass
@@ -48,6 +50,10 @@ class Event:
     def __str__(self) -> str:
         call = " ".join(filter(None, (self.kind, self.path[:120], self.command)))
         return f"client {self.client}, start {self.start:.6f}: {call}"
+
+    def is_lost_write(self) -> bool:
+        """Return whether the client has made the report itself, for lack of a response."""
+        return self.kind == "write" and self.report.get("operation") == 0
 
     def format_json(self) -> str:
         values = {name: value for name, value in vars(self).items() if value or name == "client"}

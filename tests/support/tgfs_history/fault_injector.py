@@ -8,12 +8,12 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager
 from typing import Protocol
 
-from tgfs_history.events import Fault
+from tgfs_history.events import SUPERVISED_ROLE, Fault
 
 CONCURRENT_FAULT_COUNT = 3
 # Each side of the hedge delay (0.25 s), of suspicion (2 to 3 s) and of the rejoin timeout (8 s).
 DURATIONS_S = (0.02, 0.1, 0.3, 0.3, 0.7, 1.5, 2.5, 3.5, 10)
-ROLE_WEIGHTS = {"front_end": 1, "relay": 6, "node": 4}
+ROLE_WEIGHTS = {"front_end": 1, SUPERVISED_ROLE: 4, "relay": 6, "node": 4}
 
 
 class FaultTarget(Protocol):
@@ -52,6 +52,7 @@ class FaultInjector:
             start = time.monotonic()
             with self._target.inject_fault(kind, name, generator):
                 applied_time = time.monotonic()
-                time.sleep(generator.choice(self._durations_s) * generator.uniform(0.8, 1.2))
+                if role != SUPERVISED_ROLE:  # That fault ends by itself.
+                    time.sleep(generator.choice(self._durations_s) * generator.uniform(0.8, 1.2))
                 applied_times = (applied_time, time.monotonic())
             self._faults.append(Fault(kind, role, name, start, time.monotonic(), applied_times))

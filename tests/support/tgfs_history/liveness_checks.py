@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from tgfs_history.events import Event, Fault, History, Violation
+from tgfs_history.events import SUPERVISED_ROLE, Event, Fault, History, Violation
 from tgfs_testing import expand_names
 
 MIN_TIMEOUT_S = 4
@@ -47,6 +47,11 @@ def check_absences(history: History) -> Iterator[Violation]:
             if not _is_absence_explained(history.faults, node, event, event):
                 yield Violation("liveness", f"{event}: the healthy node {node} is missing")
         if not event.report:
+            continue
+        if event.is_lost_write():
+            faults = (fault for fault in history.faults if fault.role in ("front_end", SUPERVISED_ROLE))
+            if not any(fault.start < event.end and event.start < fault.end for fault in faults):
+                yield Violation("liveness", f"{event}: a healthy front end has not responded")
             continue
         group_open = group_opens[event.group]
         absences = [(event, error["nodes"], error["message"]) for error in event.report["errors"]]

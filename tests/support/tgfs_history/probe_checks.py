@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from tgfs_history.events import Event, History, Violation
+from tgfs_history.events import SUPERVISED_ROLE, Event, History, Violation
 from tgfs_history.rank_sets import RankMasks
 from tgfs_testing import expand_names
 
@@ -24,6 +24,10 @@ def _find_problems(event: Event, history: History, masks: RankMasks) -> Iterator
     if event.error and not is_undecided and event.error not in _ANSWER_ERRORS.get(event.command, ()):
         has_front_end_fault = any(
             fault.role == "front_end" and fault.start < event.end for fault in history.faults
+        )
+        has_front_end_fault |= event.error == "ETIMEDOUT" and any(
+            fault.role == SUPERVISED_ROLE and fault.start < event.end and event.start < fault.end
+            for fault in history.faults
         )
         if event.error == "ENOENT" or not has_front_end_fault:
             yield f"failed with {event.error}: {event.message}"

@@ -5,7 +5,7 @@ import dataclasses
 import json
 import shutil
 
-from tgfs_history.events import FAULTS_FILE_NAME, SIGNAL_COUNTS_FILE_NAME
+from tgfs_history.events import FAULTS_FILE_NAME, SIGNAL_COUNTS_FILE_NAME, SUPERVISED_ROLE
 from tgfs_history.fault_injector import ROLE_WEIGHTS, FaultInjector
 from tgfs_history.host_system import HostSystem
 from tgfs_history.local_system import PAIR_COUNT, LocalSystem
@@ -14,7 +14,7 @@ from tgfs_history.recorder import run_clients
 from tgfs_history.stop_scenario import record_stop_scenario
 from tgfs_testing import Session, wait_until
 
-SCENARIOS = ("relays", "daemons", "network", "real_processes", "stop_states")
+SCENARIOS = ("relays", "daemons", "front_ends", "network", "real_processes", "stop_states")
 
 
 def _wait_until_complete(session: Session) -> None:
@@ -33,8 +33,8 @@ def record_scenario(scenario: str, options: RecorderOptions) -> None:
     directory = options.output_directory
     with contextlib.ExitStack() as stack:
         system: LocalSystem | HostSystem
-        if scenario in ("relays", "daemons"):
-            system = LocalSystem(stack, options.seed)
+        if scenario in ("relays", "daemons", "front_ends"):
+            system = LocalSystem(stack, options.seed, is_supervised=scenario == "front_ends")
         else:
             system = HostSystem(stack, has_real_processes=scenario == "real_processes")
         session = system.session
@@ -46,7 +46,9 @@ def record_scenario(scenario: str, options: RecorderOptions) -> None:
             has_real_processes=system.has_real_processes,
             pair_count=PAIR_COUNT if isinstance(system, LocalSystem) else 0,
         )
-        roles = ["relay"] if scenario == "relays" else list(ROLE_WEIGHTS)
+        roles = [role for role in ROLE_WEIGHTS if role in system.roles.values()]
+        if scenario in ("relays", "front_ends"):
+            roles = [role for role in roles if role in ("relay", SUPERVISED_ROLE)]
         _wait_until_complete(session)
         with run_clients(options) as is_running:
             faults = FaultInjector(system, roles, options.seed, options.duration_s / 2).run_while(is_running)

@@ -5,7 +5,7 @@ import itertools
 import pytest
 
 from tgfs_history.checker import check_history
-from tgfs_history.events import Event, Fault, History
+from tgfs_history.events import SUPERVISED_ROLE, Event, Fault, History
 from tgfs_history.mark_encoder import MarkEncoder
 from tgfs_history.rank_sets import count_ranks
 
@@ -196,6 +196,8 @@ def test_only_a_paused_front_end_extends_a_deadline(history):
     history.faults = [Fault("pause", "relay", "relay0", read.start, read.start + 2)]
     history.expect_violation("promise 5", "returned after 6.000 s")
     history.faults[0].role = "front_end"
+    history.expect_violation("promise 5", "returned after 6.000 s")
+    read.end = read.start + 5.3
     assert check_history(history) == []
 
 
@@ -209,14 +211,14 @@ def test_only_a_front_end_crash_loses_a_report(history):
 
 def test_call_times_out_only_if_the_front_end_is_paused_past_its_deadline(history):
     read = history.add_event("read", "a", error="ETIMEDOUT")
-    read.end = read.start + 7
-    history.faults = [Fault("pause", "front_end", "front_end", read.start, read.start + 4)]
+    read.end = read.start + 5.3
+    history.faults = [Fault("pause", "front_end", "front_end", read.start, read.start + 3)]
     history.expect_violation("promise 5", "ETIMEDOUT")
     history.faults[0].end = read.end
     assert check_history(history) == []
 
 
-@pytest.mark.parametrize(("call_duration_s", "pause_duration_s"), [(6, 6), (7, 0.02)])
+@pytest.mark.parametrize(("call_duration_s", "pause_duration_s"), [(4, 4), (5, 5), (5.3, 0.02)])
 def test_pause_does_not_explain_an_early_timeout_or_a_hang(history, call_duration_s, pause_duration_s):
     read = history.add_event("read", "a", error="ETIMEDOUT")
     read.end = read.start + call_duration_s
@@ -224,16 +226,17 @@ def test_pause_does_not_explain_an_early_timeout_or_a_hang(history, call_duratio
     history.expect_violation("promise 5", "ETIMEDOUT")
 
 
-@pytest.mark.parametrize(
-    ("call_duration_s", "pause_duration_s", "is_valid"), [(5, 1, True), (4, 4, False), (5, 0.02, False)]
-)
-def test_stopped_front_end_explains_a_timeout_at_the_deadline(
-    history, call_duration_s, pause_duration_s, is_valid
-):
-    read = history.add_event("read", "a", error="ETIMEDOUT", message="the front end (PID 1) is stopped")
-    read.end = read.start + call_duration_s
-    history.faults = [Fault("pause", "front_end", "front_end", read.end - pause_duration_s, read.end)]
-    assert (check_history(history) == []) == is_valid
+def test_replacement_of_the_front_end_excuses_only_the_outcome_of_a_write(history):
+    write = history.write_mark("a", 1, ok="", unknown="0-7")
+    write.report["operation"] = 0
+    history.faults = [Fault("kill", SUPERVISED_ROLE, "front_end", write.start - 2, write.start - 1)]
+    history.expect_violation("liveness", "a healthy front end has not responded")
+    history.faults[0].end = write.end
+    assert check_history(history) == []
+    history.faults[0].end = history.read_sum("a", 21, ok="0-6", timed_out="7").end
+    history.expect_violation("liveness", "sim1 is absent")
+    history.faults[0].end = history.add_event("read", "b", error="ESTALE").end
+    history.expect_violation("promise 5", "ESTALE")
 
 
 def test_relay_fault_does_not_explain_an_absent_node(history):

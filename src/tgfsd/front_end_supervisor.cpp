@@ -1,0 +1,163 @@
+#include "tgfsd/front_end_supervisor.h"
+
+#include <poll.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <filesystem>
+#include <thread>
+
+#include "base/common/child_process.h"
+#include "runtime/session/dead_mount.h"
+#include "tgfsd/front_end_daemon.h"
+#include "tgfsd/hang_detector.h"
+#include "tgfsd/mount_daemon.h"
+
+namespace tgfs {
+namespace {
+
+constexpr int kMaxFailedStartCount = 6;  // In succession.
+constexpr int kStaleExitStatus = 3;      // The session directory lacks what a successor needs.
+constexpr Duration kMinStartInterval = std::chrono::milliseconds(100);
+
+ProcessActivity observe_process(pid_t pid, const FrontEndActivity& activity) {
+  clockid_t clock{};
+  timespec time{};
+  if (clock_getcpuclockid(pid, &clock) == 0) clock_gettime(clock, &time);
+  const std::string stat = read_file(fmt::format("/proc/{}/stat", pid)).value_or("");
+  return {.heartbeat_count = activity.heartbeat_count,
+          .cpu_time = std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec),
+          .is_runnable = stat.find(") R ") != std::string::npos};
+}
+
+class FrontEndSupervisor {
+ public:
+  FrontEndSupervisor(DaemonOptions options, Startup& startup, SessionDirectory session,
+                     FileDescriptor signals, Supervision supervision)
+      : options_(std::move(options)),
+        startup_(startup),
+        session_(std::move(session)),
+        signals_(std::move(signals)),
+        supervision_(std::move(supervision)) {}
+
+  Status run() {
+    if (Status status = mount_.start(options_, session_); !status) return status;
+    for (int failed_start_count = 0;;) {
+      const TimePoint start_time = Clock::now();
+      const Result<int> exit_status = start_front_end().map([this](pid_t pid) { return wait_for_exit(pid); });
+      const FrontEndPhase phase = supervision_.activity.phase;
+      if (is_stopping_ || phase == FrontEndPhase::kExiting) return {};
+      // The first one has printed its error for the caller.
+      if (phase == FrontEndPhase::kStarting && supervision_.restart_cause.empty())
+        return exit_status ? make_error(ECHILD, "") : Status(forward_error(exit_status));
+      failed_start_count = phase == FrontEndPhase::kStarting ? failed_start_count + 1 : 0;
+      const bool is_stale =
+          exit_status && WIFEXITED(*exit_status) && WEXITSTATUS(*exit_status) == kStaleExitStatus;
+      if (failed_start_count == kMaxFailedStartCount || is_stale || session_.is_deleted())
+        return make_error(ECHILD, "cannot replace the front end; continue the session with `tgfs up`");
+      std::ignore = session_.save_state(SavedState::kReplacement, supervision_.restart_cause);
+      std::this_thread::sleep_until(start_time + kMinStartInterval * (1 << failed_start_count));
+    }
+  }
+
+ private:
+  Result<pid_t> start_front_end() {
+    supervision_.activity.phase = FrontEndPhase::kStarting;
+    const Result<pid_t> pid = fork_child({.parent_death_signal = SIGKILL});
+    if (pid && *pid == 0) {
+      signals_.reset();
+      const Status status = run_child();
+      if (!status) print_error(status.error().message);
+      const int failure_status = !status && status.error().code == ESTALE ? kStaleExitStatus : EXIT_FAILURE;
+      std::exit(status ? EXIT_SUCCESS
+                       : failure_status);  // NOLINT(concurrency-mt-unsafe): as a return from main.
+    }
+    if (!pid) return pid;
+    // The error of a later start goes to the front end's log.
+    std::ignore = startup_.open_log_file(options_.log_file.empty() ? session_.get_log_path("front_end")
+                                                                   : options_.log_file);
+    startup_.release_caller();
+    return pid;
+  }
+
+  Status run_child() {
+    const Result<SessionDirectory> session = SessionDirectory::open(session_.get_path());
+    if (!session || session->find_supervisor_pid() != getppid())
+      return make_error(ESTALE, "the session directory {} was moved or replaced", session_.get_path());
+    // A successor must not bring back the nodes that `tgfs remove` took off the roster.
+    if (!supervision_.restart_cause.empty()) options_.expected_nodes.clear();
+    return run_front_end(options_, startup_, &supervision_);
+  }
+
+  int wait_for_exit(pid_t pid) {
+    HangDetector detector;
+    bool has_hung = false;
+    int status = 0;
+    while (waitpid(pid, &status, WNOHANG) != pid) {
+      pollfd request{signals_.get(), POLLIN};
+      const bool has_timed_out = poll(&request, 1, kHeartbeatInterval / std::chrono::milliseconds(1)) == 0;
+      if (const int number = read_signal(signals_); number != 0 && number != SIGCHLD) {
+        is_stopping_ = true;
+        for (const int forwarded_number : {SIGTERM, SIGCONT}) kill(pid, forwarded_number);
+      }
+      if (mount_.has_crashed()) restart_mount();
+      if (has_timed_out && supervision_.activity.phase != FrontEndPhase::kStarting &&
+          detector.add_sample(observe_process(pid, supervision_.activity)))
+        has_hung = kill(pid, SIGKILL) == 0;
+    }
+    if (supervision_.activity.phase == FrontEndPhase::kStarting) return status;
+    supervision_.restart_cause =
+        fmt::format("the front end with PID {} {}", pid,
+                    has_hung              ? "hung, and was killed"
+                    : WIFSIGNALED(status) ? fmt::format("ended with signal {}", WTERMSIG(status))
+                                          : fmt::format("exited with status {}", WEXITSTATUS(status)));
+    return status;
+  }
+
+  void restart_mount() {
+    if (is_stopping_ || supervision_.activity.phase == FrontEndPhase::kExiting) return;
+    const Status status = mount_.start(options_, session_);
+    write_log("supervisor",
+              status ? "replaced the mount's process, which has crashed" : status.error().message);
+  }
+
+  DaemonOptions options_;
+  Startup& startup_;
+  SessionDirectory session_;
+  FileDescriptor signals_;
+  Supervision supervision_;
+  MountProcess mount_;
+  bool is_stopping_ = false;
+};
+
+}  // namespace
+
+Status supervise_front_ends(DaemonOptions options, Startup& startup) {
+  const Result<SessionDirectory> session = SessionDirectory::create(options.session_directory);
+  if (!session) return forward_error(session);
+  const auto lock = session->acquire_supervisor_lock();
+  if (!lock) return forward_error(lock);
+  if (Status status = check_mount_point(options.mount_point, session->get_path()); !status) return status;
+  if (Status status = session->mark_as_used(); !status) return status;
+  session->remove_state(SavedState::kReplacement);
+  std::signal(SIGCHLD, SIG_DFL);  // An inherited SIG_IGN would discard the exit statuses.
+  Result<FileDescriptor> signals = open_signal_descriptor({SIGCHLD});
+  if (!signals) return forward_error(signals);
+  const auto listener = ClientListener::create(session->get_socket_path());
+  if (!listener) return forward_error(listener);
+  const Result<JournalStorage> storage = JournalStorage::create();
+  if (!storage) return forward_error(storage);
+  auto* const activity = static_cast<FrontEndActivity*>(map_shared_memory(sizeof(FrontEndActivity)));
+  if (activity == nullptr) return make_system_error("mmap");
+  // Later front ends start in the root directory.
+  options.session_directory = session->get_path();
+  for (std::string* path :
+       {&options.mount_point, &options.key_file, &options.plugin_directory, &options.log_file}) {
+    if (std::error_code error; !path->empty()) *path = std::filesystem::absolute(*path, error);
+  }
+  return FrontEndSupervisor(options, startup, *session, std::move(*signals),
+                            {**listener, *storage, *activity})
+      .run();
+}
+
+}  // namespace tgfs
