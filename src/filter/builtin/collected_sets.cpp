@@ -42,10 +42,13 @@ const CollectedSets::State& CollectedSets::add_state(Bytes bytes, const NodeRang
 }
 
 void CollectedSets::add_piece(uint32_t set_index, Piece piece, uint32_t size) {
-  if (set_index == sets_.size()) sets_.emplace_back();
+  if (set_index == sets_.size()) {
+    sets_.emplace_back();
+  } else {
+    state_bytes_ += 2 * sizeof(Piece);
+  }
   sets_[set_index].pieces.push_back(piece);
   sets_[set_index].size += size;
-  state_bytes_ += sizeof(Piece);
   // A byte of a bitmap has up to four runs.
   max_run_count_ += std::min<uint64_t>(size, 4 * piece.set.data.size() + 1);
 }

@@ -1,5 +1,7 @@
 #include "filter/builtin/thread_collector.h"
 
+#include <map>
+
 #include "filter/builtin/collected_sets.h"
 #include "filter/builtin/merged_stacks.h"
 #include "filter/builtin/thread_mapper.h"
@@ -10,14 +12,17 @@ namespace {
 
 // The members that have `thread_count` threads with the stack and role of one slot.
 struct ThreadClass {
-  Digest digest;  // From make_thread_key.
+  static constexpr uint32_t kNone = UINT32_MAX;
+
   uint32_t slot_index = 0;
   uint32_t thread_count = 0;
+  uint32_t earlier_class = kNone;  // Of the same slot.
 };
 
 struct SlotKey {
   Digest digest;  // From make_thread_key.
   ThreadRole role = ThreadRole::kMain;
+  uint32_t latest_class = ThreadClass::kNone;
 };
 
 class ThreadCollector final : public Collector {
@@ -61,11 +66,8 @@ class ThreadCollector final : public Collector {
   uint64_t count_repeated_bytes() override { return merged_.get_stored_bytes() + estimate_set_bytes(); }
 
   uint64_t count_overhead_bytes() const override {
-    // The two digest indexes; in the rendering, the folded members.
-    constexpr size_t kOtherBytesPerClass = 112;
-    return sets_.count_storage_bytes() + merged_.count_overhead_bytes() +
-           slots_.size() * (sizeof(ContentSlot) + sizeof(SlotKey)) +
-           classes_.size() * (sizeof(ThreadClass) + kOtherBytesPerClass);
+    return sets_.count_storage_bytes() + merged_.count_overhead_bytes() + count_slot_bytes() +
+           classes_.capacity() * sizeof(ThreadClass);
   }
 
   void reassign_holders(const RangeSet& excluded_nodes) override {
@@ -125,9 +127,14 @@ class ThreadCollector final : public Collector {
     slots_[slot_index].member_count += member_count;
     slots_[slot_index].first_index = first_index;
     if (entry.role == ThreadRole::kMain) member_count_ += member_count;
-    const Digest class_key = make_thread_key(entry.stack.digest, entry.role, entry.thread_count);
-    const uint32_t class_index = class_index_.find_or_insert(class_key, classes_);
-    if (class_index == classes_.size()) classes_.push_back({class_key, slot_index, entry.thread_count});
+    uint32_t& latest_class = slot_keys_[slot_index].latest_class;
+    uint32_t class_index = latest_class;
+    while (class_index != ThreadClass::kNone && classes_[class_index].thread_count != entry.thread_count)
+      class_index = classes_[class_index].earlier_class;
+    if (class_index == ThreadClass::kNone) {
+      class_index = classes_.size();
+      classes_.push_back({slot_index, entry.thread_count, std::exchange(latest_class, class_index)});
+    }
     sets_.add_piece(class_index, piece, member_count);
   }
 
@@ -158,6 +165,11 @@ class ThreadCollector final : public Collector {
     }
   }
 
+  uint64_t count_slot_bytes() const {
+    constexpr size_t kIndexBytesPerSlot = 16;
+    return slots_.size() * (sizeof(ContentSlot) + sizeof(SlotKey) + kIndexBytesPerSlot);
+  }
+
   uint64_t estimate_set_bytes() const {
     constexpr uint64_t kTextBytesPerRun = 8;
     return sets_.get_max_run_count() * kTextBytesPerRun;
@@ -170,26 +182,35 @@ class ThreadCollector final : public Collector {
     });
   }
 
-  // Returns the members of each stack, at the index of its first class.
-  std::vector<FoldedMembers> fold_members(std::span<const PrefixTree::SegmentId> stacks) const {
-    constexpr uint64_t kMinParallelRunCount = 1 << 14;
+  // Folds the members of the stacks that many have, on several cores. Returns them by the stack's segment,
+  // and all members by PrefixTree::kRoot.
+  std::map<PrefixTree::SegmentId, FoldedMembers> fold_large_sets(
+      std::span<const PrefixTree::SegmentId> stacks) const {
+    constexpr uint32_t kMinLargeSetSize = 1024;
     constexpr size_t kMaxTaskCount = 32;
-    std::vector<std::vector<uint32_t>> groups = group_by_stack(stacks);
-    const auto first_full = std::partition(groups.begin(), groups.end(),
-                                           [this](const auto& group) { return !has_all_members(group); });
-    const size_t folded_count = std::min<size_t>(first_full - groups.begin() + 1, groups.size());
-    const size_t task_count =
-        std::min(folded_count, sets_.get_max_run_count() < kMinParallelRunCount ? 1 : kMaxTaskCount);
-    std::vector<FoldedMembers> names(classes_.size());
+    std::map<PrefixTree::SegmentId, std::vector<uint32_t>> classes_by_stack;
+    for (uint32_t index = 0; index < stacks.size(); ++index) {
+      if (has_all_members({&index, 1})) {
+        classes_by_stack[PrefixTree::kRoot] = {index};
+      } else if (sets_.get_size(index) >= kMinLargeSetSize) {
+        classes_by_stack[stacks[index]];
+      }
+    }
+    for (uint32_t index = 0; index < stacks.size(); ++index) {
+      if (const auto entry = classes_by_stack.find(stacks[index]); entry != classes_by_stack.end())
+        entry->second.push_back(index);
+    }
+    std::map<PrefixTree::SegmentId, FoldedMembers> names;
+    std::vector<std::pair<const std::vector<uint32_t>*, FoldedMembers*>> jobs;
+    for (const auto& [stack, classes] : classes_by_stack) jobs.emplace_back(&classes, &names[stack]);
+    const size_t task_count = std::min(jobs.size(), kMaxTaskCount);
     (task_count > 1 ? run_tasks_ : run_serially)(task_count, [&](size_t task) {
       CollectedSets::Union members(sets_);
-      for (size_t index = task; index < folded_count; index += task_count) {
-        for (const uint32_t class_index : groups[index]) members.add_set(class_index);
-        names[groups[index].front()] = members.take_names();
+      for (size_t index = task; index < jobs.size(); index += task_count) {
+        for (const uint32_t class_index : *jobs[index].first) members.add_set(class_index);
+        *jobs[index].second = members.take_names();
       }
     });
-    for (const auto& group : std::span(groups).subspan(folded_count))
-      names[group.front()] = names[first_full->front()];
     return names;
   }
 
@@ -199,6 +220,11 @@ class ThreadCollector final : public Collector {
     for (uint32_t index = 0; index < stacks.size(); ++index) {
       if (sets_.get_size(index) > 0) stacks[index] = merged_.get_stacks()[classes_[index].slot_index];
     }
+    output.release_bytes(count_slot_bytes());
+    slots_ = std::vector<ContentSlot>();
+    slot_keys_ = std::vector<SlotKey>();
+    slot_index_ = {};
+
     CollectedSets::Union members(sets_);
     const auto count_members = [&](std::span<const uint32_t> indexes) -> uint64_t {
       if (indexes.size() == 1) return sets_.get_size(indexes.front());
@@ -212,26 +238,21 @@ class ThreadCollector final : public Collector {
         count += uint64_t{sets_.get_size(index)} * classes_[index].thread_count;
       return count;
     };
-    std::vector<FoldedMembers> names;
+    std::map<PrefixTree::SegmentId, FoldedMembers> large_sets;
     if (format != Format::kFolded) {
       output.claim_bytes(estimate_set_bytes());
-      names = fold_members(stacks);
+      large_sets = fold_large_sets(stacks);
       output.release_bytes(estimate_set_bytes());  // The output counts each set that it takes.
     }
-    render_tree({merged_.get_tree(), stacks, count_members, count_threads,
-                 [&](std::span<const uint32_t> indexes) { return std::move(names[indexes.front()]); },
+    const auto take_members = [&](std::span<const uint32_t> indexes) {
+      if (has_all_members(indexes)) return large_sets.at(PrefixTree::kRoot);
+      if (auto entry = large_sets.extract(stacks[indexes.front()])) return std::move(entry.mapped());
+      for (const uint32_t index : indexes) members.add_set(index);
+      return members.take_names();
+    };
+    render_tree({merged_.get_tree(), stacks, count_members, count_threads, take_members,
                  has_function_ids_ && id_mode_ == FunctionIdMode::kAmbiguous},
                 format, output);
-  }
-
-  // Returns the indexes of the equal elements of `stacks`, in ascending order, except for PrefixTree::kRoot.
-  std::vector<std::vector<uint32_t>> group_by_stack(std::span<const PrefixTree::SegmentId> stacks) const {
-    std::vector<std::vector<uint32_t>> groups(merged_.get_tree().get_segments().size());
-    for (uint32_t index = 0; index < stacks.size(); ++index) {
-      if (stacks[index] != PrefixTree::kRoot) groups[stacks[index]].push_back(index);
-    }
-    std::erase_if(groups, [](const std::vector<uint32_t>& group) { return group.empty(); });
-    return groups;
   }
 
   const MemberTable& members_;
@@ -243,7 +264,6 @@ class ThreadCollector final : public Collector {
   std::vector<SlotKey> slot_keys_;
   DigestIndex slot_index_;
   std::vector<ThreadClass> classes_;
-  DigestIndex class_index_;
   CollectedSets sets_;  // By class.
   MergedStacks merged_;
   bool has_excluded_members_ = false;

@@ -171,6 +171,22 @@ RC_GTEST_PROP(Threads, EqualAReferenceOfTheKeptMembers, (uint32_t seed)) {
   check_tree(join_chunks(collector->render(Format::kJson).value()), expected);
 }
 
+TEST(Threads, RenderTheScatteredSetsOfALargeJob) {
+  std::mt19937 generator(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  Contents contents(300);
+  ReferenceTree expected;
+  for (uint32_t member = 0; member < 24000; ++member) {
+    MemberStacks stacks;
+    contents[member / 80].push_back(generate_process(generator, 3, 3, /*has_cut=*/false, stacks));
+    for (const std::string& stack : stacks) add_stack(expected, stack, member);
+  }
+  const auto filter = create_filter("threads").value();
+  const LocalRead read = map_contents(*filter, contents).value();
+  EXPECT_NO_THROW(check_tree(
+      join_chunks(collect_states(*filter, read, UINT64_MAX, generator)->render(Format::kJson).value()),
+      expected));
+}
+
 TEST(Threads, StateGrowsWithTheStacksAndNotWithTheirCombinations) {
   constexpr size_t kThreadCount = 12;
   Contents contents(1024);
