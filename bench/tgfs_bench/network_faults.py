@@ -101,7 +101,7 @@ def sample_reads(hosts: BridgedHosts, count: int, faulty_daemons: list[str], sam
     cluster, model = hosts.cluster, hosts.cluster.model
     path = cluster.mount / cluster.get_job_path("stack")
     results: Counter[bytes] = Counter()
-    initial_packet_counts = hosts.count_sent_packets()
+    samples.packet_counts.subtract(hosts.count_sent_packets())
     for _ in range(count):
         start = time.perf_counter()
         with GroupFile(path) as data_file:
@@ -109,7 +109,7 @@ def sample_reads(hosts: BridgedHosts, count: int, faulty_daemons: list[str], sam
             samples.latencies_s.append(time.perf_counter() - start)
         results[data] += 1
         time.sleep(random.uniform(0, 2 * MEAN_PAUSE_S))
-    samples.packet_counts.update(hosts.count_sent_packets() - initial_packet_counts)
+    samples.packet_counts.update(hosts.count_sent_packets())
     samples.first_latencies_s.append(samples.latencies_s[-count])
     faulty_ranks = model.get_node_ranks(*(name for name in faulty_daemons if name.startswith("sim")))
     for data, read_count in results.items():
