@@ -33,6 +33,13 @@ class LoopAcceptor final : public Acceptor {
         watch_(loop.watch_descriptor(listener.socket, [this](bool, bool) { accept_connections(); })),
         retry_timer_(loop.create_timer([this] { watch_->set_interest(true, false); })) {}
 
+  void handle_datagram(const Datagram& datagram) override {
+    for (auto& [number, handshake] : verified_) {
+      if (handshake.get_server_id() == datagram.receiver)
+        return handshake.insert_input(datagram.data_offset, datagram.data);
+    }
+  }
+
  private:
   using Stage = std::map<uint64_t, Handshake>;  // By order of arrival.
 

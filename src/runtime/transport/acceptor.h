@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "runtime/transport/event_loop.h"
+#include "runtime/transport/stream_repair.h"
 #include "runtime/transport/tls_negotiation.h"
 
 namespace tgfs {
@@ -24,6 +25,10 @@ struct HandshakeConfig {
 class Acceptor {
  public:
   virtual ~Acceptor() = default;
+
+  // Gives the data of `datagram` to the handshake that it names, whose last message may have been lost. May
+  // call `on_accept`. Does nothing with accept threads.
+  virtual void handle_datagram(const Datagram& /*datagram*/) {}
 };
 
 // Calls `on_accept` on the thread of `loop` with each authenticated connection. The references and

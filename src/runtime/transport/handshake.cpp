@@ -17,6 +17,11 @@ Handshake::Handshake(EventLoop& loop, TlsNegotiation negotiation, Duration timeo
   timer_->set_expiry(std::chrono::steady_clock::now() + timeout);
 }
 
+void Handshake::insert_input(uint64_t offset, std::string_view data) {
+  negotiation_.get_socket().insert_input(offset, data);
+  continue_handshake();
+}
+
 void Handshake::continue_handshake() {
   const auto state = negotiation_.continue_handshake();
   if (!state) return finish_handshake(forward_error(state));

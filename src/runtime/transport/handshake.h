@@ -19,6 +19,9 @@ class Handshake {
   Handshake& operator=(const Handshake&) = delete;
 
   int get_descriptor() const { return negotiation_.get_descriptor(); }
+  EndpointId get_server_id() const { return negotiation_.get_server_id(); }
+  // As in StreamSocket. May run the callbacks.
+  void insert_input(uint64_t offset, std::string_view data);
 
  private:
   void continue_handshake();

@@ -7,14 +7,12 @@ namespace {
 
 // Bounds the work between two polls of the links.
 constexpr int kMaxDatagramsPerEvent = 64;
-// For so long after a repair, a handshake that pauses has probably lost a packet.
-constexpr Duration kLossMemory = std::chrono::seconds(10);
 
 }  // namespace
 
-LossRepair::LossRepair(EventLoop& loop, FileDescriptor socket, RetryHandler retry_connection)
+LossRepair::LossRepair(EventLoop& loop, FileDescriptor socket, HandshakeRepair& handshakes)
     : timer_(loop.create_timer([this] { send_probes(); })),
-      retry_connection_(std::move(retry_connection)),
+      handshakes_(handshakes),
       socket_(std::move(socket)),
       watch_(loop.watch_descriptor(socket_.get(), [this](bool, bool) { receive_datagrams(); })) {}
 
@@ -63,7 +61,7 @@ void LossRepair::send_probes() {
     if (const auto link = links_.find(id); link != links_.end()) {
       send_to_peer(*link->second, link->second->make_probe());
     } else {
-      retry_connection_(id, now < lossy_until_);
+      handshakes_.retry_connection(id, schedule_.is_lossy(now));
     }
   }
   timer_expiry_ = kNever;
@@ -81,15 +79,12 @@ void LossRepair::receive_datagrams() {
 }
 
 void LossRepair::handle_datagram(const Datagram& datagram) {
+  if (!link_ids_.contains(datagram.receiver)) handshakes_.handle_unknown_datagram(datagram);
   const auto id = link_ids_.find(datagram.receiver);
   if (id == link_ids_.end()) return;
   const std::shared_ptr<Link> link = links_.at(id->second);  // Its messages may close it.
-  if (link->lacks_data(datagram)) {
-    lossy_until_ = Clock::now() + kLossMemory;
-    schedule_.record_loss(link->get_id());
-  }
-  const std::vector<Datagram> responses = link->handle_datagram(datagram);
-  for (const Datagram& response : responses) send_to_peer(*link, response);
+  if (link->lacks_data(datagram)) schedule_.record_loss(link->get_id(), Clock::now());
+  for (const Datagram& response : link->handle_datagram(datagram)) send_to_peer(*link, response);
   if (link->is_synchronized(datagram)) schedule_.record_confirmation(link->get_id(), Clock::now());
 }
 

@@ -3,7 +3,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <functional>
 #include <memory>
 
 #include "runtime/transport/link.h"
@@ -11,13 +10,21 @@
 
 namespace tgfs {
 
+// The links that have no stream yet.
+class HandshakeRepair {
+ public:
+  virtual ~HandshakeRepair() = default;
+
+  // Stands for a probe of a link that is still connecting.
+  virtual void retry_connection(LinkId id, bool is_network_lossy) = 0;
+  // Gets each datagram that names no link. May call LossRepair::add_link.
+  virtual void handle_unknown_datagram(const Datagram& datagram) = 0;
+};
+
 class LossRepair {
  public:
-  // Gets each link that is due for a probe before its handshake has ended.
-  using RetryHandler = std::function<void(LinkId id, bool is_network_lossy)>;
-
   // `socket` is from `create_datagram_socket`.
-  LossRepair(EventLoop& loop, FileDescriptor socket, RetryHandler retry_connection);
+  LossRepair(EventLoop& loop, FileDescriptor socket, HandshakeRepair& handshakes);
 
   // `link` has its stream.
   void add_link(const std::shared_ptr<Link>& link);
@@ -43,8 +50,7 @@ class LossRepair {
   absl::flat_hash_map<LinkId, std::shared_ptr<Link>> links_;
   absl::flat_hash_map<EndpointId, LinkId> link_ids_;
   Duration last_round_trip_time_{};  // Stands for that of a link in its handshake.
-  TimePoint lossy_until_;
-  RetryHandler retry_connection_;
+  HandshakeRepair& handshakes_;
   FileDescriptor socket_;
   std::unique_ptr<DescriptorWatch> watch_;
 };

@@ -1,6 +1,7 @@
 #include "runtime/transport/probe_schedule.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tgfs {
 namespace {
@@ -8,7 +9,12 @@ namespace {
 // The first delay is stable when one response in 33 is late.
 constexpr int kIncreaseDivisor = 8;
 constexpr int kDecreaseDivisor = 256;
+constexpr int kSmoothingDivisor = 8;
+constexpr Duration kLossMemory = std::chrono::seconds(10);
+// The last links that a daemon awaits, at most this fraction of them, are stragglers.
+constexpr size_t kStragglerCountDivisor = 8;
 // The fractions of the time so far that pass until the next probe.
+constexpr int kStragglerIntervalDivisor = 8;
 constexpr int kConfirmedIntervalDivisor = 4;
 constexpr int kUnconfirmedIntervalDivisor = 2;
 constexpr Duration kMaxUnconfirmedInterval = std::chrono::seconds(1);
@@ -20,23 +26,37 @@ void ProbeSchedule::begin_wait(LinkId link, Duration round_trip_time, TimePoint 
   wait.is_sample &= ++wait.count == 1;
   wait.round_trip_time = round_trip_time;
   wait.start_time = now;
-  set_probe_time(wait, std::min(wait.probe_time, now + get_first_delay(wait)));
+  max_link_count_ = std::max(max_link_count_, waits_.size());
+  set_probe_time(wait, std::min(wait.probe_time, now + get_first_delay(wait, now)));
 }
 
 void ProbeSchedule::end_wait(LinkId link, TimePoint now) {
   Wait* wait = find_wait(link);
   if (wait == nullptr || --wait->count > 0) return;
   if (wait->is_sample) {
-    const bool is_late = now - wait->start_time > get_first_delay(*wait);
+    const bool is_late = now - wait->start_time > first_delay_ + 2 * wait->round_trip_time;
     first_delay_ += is_late ? first_delay_ / kIncreaseDivisor : -first_delay_ / kDecreaseDivisor;
     first_delay_ = std::clamp(first_delay_, kMinInterval, kMaxFirstDelay);
   }
   remove_link(link);
+  if (waits_.size() <= std::max<size_t>(max_link_count_ / kStragglerCountDivisor, 1))
+    schedule_stragglers(now);
+}
+
+void ProbeSchedule::schedule_stragglers(TimePoint now) {
+  for (auto& [link, wait] : waits_) {
+    if (wait.probe_time == kNever || wait.unconfirmed_time != kNever) continue;
+    const Duration interval = std::max((now - wait.start_time) / kStragglerIntervalDivisor,
+                                       kMinInterval + 2 * wait.round_trip_time);
+    set_probe_time(wait, std::min(wait.probe_time, now + interval));
+  }
 }
 
 void ProbeSchedule::remove_link(LinkId link) {
   waits_.erase(link);
-  if (waits_.empty()) wakeup_ = kNever;
+  if (!waits_.empty()) return;
+  wakeup_ = kNever;
+  max_link_count_ = 0;
 }
 
 void ProbeSchedule::record_connection(LinkId link, Duration round_trip_time, TimePoint now) {
@@ -48,25 +68,31 @@ void ProbeSchedule::record_connection(LinkId link, Duration round_trip_time, Tim
 
 void ProbeSchedule::record_output(LinkId link, TimePoint now) {
   if (Wait* wait = find_wait(link))
-    set_probe_time(*wait, std::min(wait->probe_time, now + get_first_delay(*wait)));
+    set_probe_time(*wait, std::min(wait->probe_time, now + get_first_delay(*wait, now)));
 }
 
 void ProbeSchedule::record_partial_message(LinkId link, TimePoint now) {
   Wait* wait = find_wait(link);
   if (wait == nullptr) return;
   wait->unconfirmed_time = now;
-  set_probe_time(*wait, now + get_min_interval(*wait));
+  set_probe_time(*wait, now + get_min_interval(*wait, now));
 }
 
 void ProbeSchedule::record_confirmation(LinkId link, TimePoint now) {
   Wait* wait = find_wait(link);
   if (wait == nullptr) return;
+  if (wait->last_probe_time != kNever) {
+    const Duration delay = std::min(now - std::exchange(wait->last_probe_time, kNever), kMaxFirstDelay);
+    confirmation_delay_ += (delay - confirmation_delay_) / kSmoothingDivisor;
+  }
   wait->unconfirmed_time = kNever;
   const Duration interval = (now - wait->start_time) / kConfirmedIntervalDivisor;
-  set_probe_time(*wait, interval > kMaxInterval ? kNever : now + std::max(interval, get_min_interval(*wait)));
+  set_probe_time(*wait,
+                 interval > kMaxInterval ? kNever : now + std::max(interval, get_min_interval(*wait, now)));
 }
 
-void ProbeSchedule::record_loss(LinkId link) {
+void ProbeSchedule::record_loss(LinkId link, TimePoint now) {
+  lossy_until_ = now + kLossMemory;
   if (Wait* wait = find_wait(link)) wait->is_sample = false;
 }
 
@@ -76,10 +102,11 @@ std::vector<LinkId> ProbeSchedule::take_due_links(TimePoint now) {
   for (auto& [link, wait] : waits_) {
     if (wait.probe_time <= now) {
       links.push_back(link);
+      wait.last_probe_time = now;
       wait.unconfirmed_time = std::min(wait.unconfirmed_time, now);
       const Duration interval =
           std::min((now - wait.unconfirmed_time) / kUnconfirmedIntervalDivisor, kMaxUnconfirmedInterval);
-      wait.probe_time = now + std::max(interval, get_min_interval(wait));
+      wait.probe_time = now + std::max(interval, get_min_interval(wait, now));
     }
     wakeup_ = std::min(wakeup_, wait.probe_time);
   }
@@ -91,13 +118,16 @@ ProbeSchedule::Wait* ProbeSchedule::find_wait(LinkId link) {
   return position == waits_.end() ? nullptr : &position->second;
 }
 
-Duration ProbeSchedule::get_first_delay(const Wait& wait) const {
-  return first_delay_ + 2 * wait.round_trip_time;
+Duration ProbeSchedule::get_first_delay(const Wait& wait, TimePoint now) const {
+  const Duration delay = is_lossy(now) ? std::min(2 * confirmation_delay_, first_delay_) : first_delay_;
+  return std::max(delay, kMinInterval) + 2 * wait.round_trip_time;
 }
 
 // Peers that respond late may also be late to answer a probe.
-Duration ProbeSchedule::get_min_interval(const Wait& wait) const {
-  return std::max(kMinInterval, first_delay_ / 4) + 2 * wait.round_trip_time;
+Duration ProbeSchedule::get_min_interval(const Wait& wait, TimePoint now) const {
+  const Duration interval =
+      is_lossy(now) ? std::min(confirmation_delay_, first_delay_ / 4) : first_delay_ / 4;
+  return std::max(interval, kMinInterval) + 2 * wait.round_trip_time;
 }
 
 void ProbeSchedule::set_probe_time(Wait& wait, TimePoint time) {

@@ -10,7 +10,8 @@
 namespace tgfs {
 
 // A needless probe costs both daemons about as much as a request. So the first one follows when nearly all
-// recent responses had arrived, and the later ones at intervals in proportion to the wait.
+// recent responses had arrived, or nearly all of the current ones have. Later probes follow at intervals in
+// proportion to the wait. After a loss, a peer gets only the time that the answer to a probe takes.
 class ProbeSchedule {
  public:
   static constexpr Duration kMinInterval = std::chrono::milliseconds(2);
@@ -31,8 +32,9 @@ class ProbeSchedule {
   void record_partial_message(LinkId link, TimePoint now);
   // The peer has answered a probe, and nothing is missing in either direction.
   void record_confirmation(LinkId link, TimePoint now);
-  // The link has lost a packet, so its wait does not show how long responses take.
-  void record_loss(LinkId link);
+  void record_loss(LinkId link, TimePoint now);
+  // Returns whether any link has lately lost a packet.
+  bool is_lossy(TimePoint now) const { return now < lossy_until_; }
 
   // Returns the links that are to be probed now.
   std::vector<LinkId> take_due_links(TimePoint now);
@@ -42,20 +44,25 @@ class ProbeSchedule {
  private:
   struct Wait {
     uint32_t count = 0;
-    bool is_sample = true;  // For `first_delay_`.
+    bool is_sample = true;  // For `first_delay_`. False if the wait has another cause than the peer.
     Duration round_trip_time{};
     TimePoint start_time;
     TimePoint probe_time = kNever;
+    TimePoint last_probe_time = kNever;   // Until its confirmation.
     TimePoint unconfirmed_time = kNever;  // Of the first probe since the last confirmation.
   };
 
   Wait* find_wait(LinkId link);
-  Duration get_first_delay(const Wait& wait) const;
-  Duration get_min_interval(const Wait& wait) const;
+  void schedule_stragglers(TimePoint now);
+  Duration get_first_delay(const Wait& wait, TimePoint now) const;
+  Duration get_min_interval(const Wait& wait, TimePoint now) const;
   void set_probe_time(Wait& wait, TimePoint time);
 
   absl::flat_hash_map<LinkId, Wait> waits_;
+  size_t max_link_count_ = 0;  // Of `waits_`, since it was last empty.
   Duration first_delay_ = kMaxFirstDelay / 2;
+  Duration confirmation_delay_ = kMinInterval;  // From a probe to its answer, smoothed.
+  TimePoint lossy_until_;
   TimePoint wakeup_ = kNever;
 };
 

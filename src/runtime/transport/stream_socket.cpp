@@ -76,7 +76,7 @@ void StreamSocket::trim_output() {
 ssize_t StreamSocket::receive_bytes(char* data, size_t size) {
   if (!inserted_input_.empty()) {
     size = inserted_input_.copy(data, size);
-    inserted_input_.remove_prefix(size);
+    inserted_input_ = inserted_input_.substr(size);
     duplicate_size_ += size;
   } else {
     const ssize_t received_size = recv(descriptor_.get(), data, size, 0);
@@ -105,8 +105,8 @@ std::string_view StreamSocket::get_output(uint64_t offset) const {
 }
 
 void StreamSocket::insert_input(uint64_t offset, std::string_view data) {
-  const bool is_continuation = offset <= receive_offset_ && receive_offset_ - offset < data.size();
-  inserted_input_ = is_continuation ? data.substr(receive_offset_ - offset) : std::string_view();
+  if (offset <= receive_offset_ && receive_offset_ - offset < data.size())
+    inserted_input_ = data.substr(receive_offset_ - offset);
 }
 
 }  // namespace tgfs

@@ -37,7 +37,7 @@ class StreamSocket {
   // Returns the output from `offset` on, or nothing if its copy is gone. Valid until `send_bytes`.
   std::string_view get_output(uint64_t offset) const;
   // Takes those bytes of `data`, which starts at `offset`, that continue the input. `receive_bytes` returns
-  // them next, and discards them when they arrive on the socket. `data` must be valid until then.
+  // them next, and discards them when they arrive on the socket.
   void insert_input(uint64_t offset, std::string_view data);
   bool has_inserted_input() const { return !inserted_input_.empty(); }
 
@@ -48,7 +48,7 @@ class StreamSocket {
   uint64_t send_offset_ = 0;
   uint64_t receive_offset_ = 0;
   uint64_t duplicate_size_ = 0;  // Of the inserted input that has not arrived on the socket.
-  std::string_view inserted_input_;
+  std::string inserted_input_;
   std::string output_;  // Ends at `send_offset_`.
 };
 

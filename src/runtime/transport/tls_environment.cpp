@@ -56,7 +56,7 @@ Result<Sockets> create_sockets(SocketAddress address) {
   }
 }
 
-class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
+class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver, private HandshakeRepair {
  public:
   TlsEnvironmentImpl(EventLoop& loop, const TlsContext& tls_context, TransportConfig config, Sockets sockets)
       : loop_(loop),
@@ -64,8 +64,7 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
         config_(std::move(config)),
         listener_(std::move(sockets.listener)),
         datagram_address_(get_local_address(sockets.datagrams.get()).to_string()),
-        repair_(loop, std::move(sockets.datagrams),
-                std::bind_front(&TlsEnvironmentImpl::retry_connection, this)) {
+        repair_(loop, std::move(sockets.datagrams), *this) {
     config_.listen_address = get_local_address(listener_.get());
   }
 
@@ -247,9 +246,13 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver {
     repair_.add_link(link.shared_from_this());
   }
 
-  void retry_connection(LinkId id, bool is_network_lossy) {
+  void retry_connection(LinkId id, bool is_network_lossy) override {
     if (const auto connector = connectors_.find(id); connector != connectors_.end())
       connector->second.retry_if_stalled(is_network_lossy, get_time());
+  }
+
+  void handle_unknown_datagram(const Datagram& datagram) override {
+    if (acceptor_) acceptor_->handle_datagram(datagram);
   }
 
   void finish_connecting(LinkId id, Result<TlsStream> stream) {

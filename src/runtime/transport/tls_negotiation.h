@@ -19,6 +19,8 @@ class TlsNegotiation {
   TlsNegotiation(const TlsContext& context, FileDescriptor socket, TlsSide side);
 
   int get_descriptor() const { return socket_->get_descriptor(); }
+  StreamSocket& get_socket() const { return *socket_; }
+  EndpointId get_server_id() const { return get_endpoint_id(connection_.get(), /*is_server=*/true); }
 
   // Fails with EKEYREJECTED if the peer has another key, and EPROTONOSUPPORT if it has another protocol name.
   // A server answers a key request (key_grant.h), and then fails with ECANCELED.

@@ -12,14 +12,14 @@ namespace {
 // may end in a third record that is only begun.
 constexpr size_t kMinReadAheadSpace = 4 * kMaxPlaintextBytes;
 
+}  // namespace
+
 EndpointId get_endpoint_id(const SSL* connection, bool is_server) {
   std::array<uint64_t, 2> words{};
   (is_server ? SSL_get_server_random : SSL_get_client_random)(
       connection, reinterpret_cast<unsigned char*>(words.data()), sizeof words);
   return {le64toh(words[0]), le64toh(words[1])};
 }
-
-}  // namespace
 
 TlsStream::TlsStream(std::unique_ptr<StreamSocket> socket, SslPointer connection)
     : socket_(std::move(socket)), connection_(std::move(connection)) {}

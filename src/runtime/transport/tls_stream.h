@@ -18,6 +18,8 @@ inline constexpr size_t kMaxPlaintextBytes = 16384;
 // Names one end of a connection: 128 bits of the random value in its TLS hello.
 using EndpointId = std::pair<uint64_t, uint64_t>;
 
+EndpointId get_endpoint_id(const SSL* connection, bool is_server);
+
 using SslPointer = std::unique_ptr<SSL, void (*)(SSL*)>;
 
 // After an error, the stream must not be used in that direction again. The process must ignore SIGPIPE.

@@ -1,6 +1,7 @@
 // A socket filter drops the packets of a socket, which needs no privilege.
 #include <gmock/gmock.h>
 #include <linux/filter.h>
+#include <openssl/ssl.h>
 
 #include <random>
 
@@ -116,6 +117,22 @@ TEST_F(LossRepairTest, ReplacesAConnectionThatGetsNoAnswer) {
   set_loss(listeners, 0);
   ASSERT_TRUE(run_until(*loop_, [&] { return !server_.messages.empty(); }));
   EXPECT_THAT(server_.messages, ElementsAre("request"));
+}
+
+TEST_F(LossRepairTest, RepairsTheLastMessageOfTheHandshake) {
+  // The server's TCP receives nothing after the client's hello.
+  SSL_CTX_set_client_hello_cb(
+      server_.tls_context->get_native(),
+      [](SSL*, int*, void*) {
+        set_loss(
+            find_sockets(SOCK_STREAM,
+                         [](int socket) { return get_local_address(socket).get_port() <= kMaxDefaultPort; }),
+            100);
+        return SSL_CLIENT_HELLO_SUCCESS;
+      },
+      nullptr);
+  exchange_messages(client_, client_.environment->open_link(server_.get_address().to_string()), server_,
+                    "request", "response");
 }
 
 TEST_F(LossRepairTest, HostIsSilentOnlyWhileNeitherPathAcknowledges) {
