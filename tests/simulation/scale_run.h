@@ -9,6 +9,6 @@ namespace tgfs::simulation {
 
 // Prints the messages, bytes and front-end CPU time of each phase, with 32 ranks a node in 40 scattered
 // classes.
-RunResult run_at_scale(uint64_t seed, uint32_t node_count);
+RunResult run_at_scale(uint64_t seed, uint32_t node_count, uint32_t machine_count);
 
 }  // namespace tgfs::simulation

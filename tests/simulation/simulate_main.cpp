@@ -10,6 +10,7 @@ int main(int argc, char** argv) {
   uint64_t first_seed = 0;
   uint64_t seed_count = 1;
   uint32_t node_count = 0;
+  uint32_t machine_count = 100;
   bool is_tracing = false;
   bool has_overload = false;
   CLI::App app("Runs the daemons' state machines under seeded faults, and checks every promise.");
@@ -18,12 +19,14 @@ int main(int argc, char** argv) {
   app.add_flag("--trace", is_tracing, "Print every fault, message and result");
   app.add_flag("--overload", has_overload, "Add bursts of calls, which are queued, batched and pruned");
   app.add_option("--scale", node_count, "Count the work of each operation on this many nodes instead");
+  app.add_option("--machines", machine_count, "The machines that the daemons of --scale share")
+      ->check(CLI::PositiveNumber);
   CLI11_PARSE(app, argc, argv);
 
   uint64_t failure_count = 0;
   std::map<std::string, uint64_t> totals;
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    const auto result = node_count > 0 ? tgfs::simulation::run_at_scale(seed, node_count)
+    const auto result = node_count > 0 ? tgfs::simulation::run_at_scale(seed, node_count, machine_count)
                                        : tgfs::simulation::run_seed(seed, is_tracing, has_overload);
     for (const auto& [name, count] : result.counts) totals[name] += count;
     if (!result.violation) continue;

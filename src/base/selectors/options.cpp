@@ -61,10 +61,18 @@ Status set_cursor_mode(std::string_view value, CursorMode& mode) {
   return {};
 }
 
+Status set_straggler_policy(std::string_view value, bool& skips_stragglers) {
+  if (value != "wait" && value != "skip")
+    return make_error(EINVAL, "stragglers must be wait or skip, got {}", quote_excerpt(value));
+  skips_stragglers = value == "skip";
+  return {};
+}
+
 Status set_option(std::string_view key, std::string value, GroupOptions& options) {
   if (key == "format") return set_format(value, options.format);
   if (key == "timeout") return set_timeout(value, options.timeout);
   if (key == "quorum") return set_quorum(value, options.quorum);
+  if (key == "stragglers") return set_straggler_policy(value, options.skips_stragglers);
   if (key == "cursor") return set_cursor_mode(value, options.range.cursor_mode);
   if (key == "max_bytes") return set_byte_count(key, value, options.max_bytes);
   if (key == "offset") return set_byte_count(key, value, options.range.offset);

@@ -268,12 +268,13 @@ void GroupManager::run_open(const Path& path, OpenMode mode, bool may_carry_read
 
 // The result is then rendered while the client wakes up and prepares its buffer.
 void GroupManager::render_first_read(const Path& path, const std::shared_ptr<FirstRead>& read) {
-  const ReadParameters parameters{.membership = read->membership,
-                                  .filter = read->filter,
-                                  .deadlines = coordinator_.compute_deadlines(path.options.timeout),
-                                  .max_bytes = path.options.max_bytes,
-                                  .key = compute_sharing_key(path),
-                                  .first_read = read};
+  const ReadParameters parameters{
+      .membership = read->membership,
+      .filter = read->filter,
+      .deadlines = coordinator_.compute_deadlines(path.options.timeout, path.options.skips_stragglers),
+      .max_bytes = path.options.max_bytes,
+      .key = compute_sharing_key(path),
+      .first_read = read};
   complete_first_read(parameters, path.options);
 }
 
@@ -465,6 +466,7 @@ ReadParameters GroupManager::prepare_read(GroupHandle id, const OpenHandle& hand
                             options.max_bytes,
                             compute_sharing_key(handle.path)};
   parameters.deadlines.timeout = options.timeout;
+  parameters.deadlines.skips_stragglers = options.skips_stragglers;
   parameters.format = options.format;
   // Other handles of the same files may share the trip. A read with the default timeout ends soon anyway.
   if (options.timeout > GroupOptions().timeout) {
@@ -529,7 +531,10 @@ void GroupManager::read_file(GroupHandle handle, const ByteRange& range, Callbac
   auto open_handle = prepare_operation(handle);
   if (!open_handle) return on_done(forward_error(open_handle));
   GroupOptions& options = open_handle->path.options;
-  options = {.timeout = options.timeout, .max_bytes = kMaxReadBytes, .range = range};
+  options = {.timeout = options.timeout,
+             .max_bytes = kMaxReadBytes,
+             .range = range,
+             .skips_stragglers = options.skips_stragglers};
   options.filter = make_single_file_filter();
   ReadParameters parameters = prepare_read(handle, *open_handle, filters_.get_filter(options.filter).value());
   parameters.will_render = false;

@@ -22,7 +22,7 @@ Undecided find_missing_nodes(const Roster& roster, const RangeSet& targets, cons
 
 std::optional<Error> find_refusal(const Roster& roster, const RangeSet& targets, const Coverage& coverage) {
   for (const Failure& failure : coverage.failures) {
-    if (failure.error.code == ETIMEDOUT) continue;
+    if (failure.error.code == ETIMEDOUT || failure.error.code == EINPROGRESS) continue;
     // Invariant: "not found" needs the response of every node.
     if (failure.error.code == ENOENT && !failure.nodes.includes(targets)) continue;
     Error error = failure.error;

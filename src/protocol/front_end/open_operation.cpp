@@ -100,13 +100,14 @@ void start_split_open(Coordinator& coordinator, const std::shared_ptr<SelectorSp
                       Exchange open) {
   const uint64_t number = coordinator.begin_operation();
   coordinator.add_group(number);  // A node fails an open whose group is not in the session state.
-  Exchange query{.operation_number = number,
-                 .body = OpenOperation{.path = splitter->format_candidate_path(),
-                                       .memory_use = std::get<OpenOperation>(open.body).memory_use,
-                                       .lists_names_only = true},
-                 .targets = open.targets,
-                 .deadlines = coordinator.compute_deadlines(open.deadlines.timeout / 2),
-                 .on_state = std::bind_front(&SelectorSplitter::add_candidates, splitter)};
+  Exchange query{
+      .operation_number = number,
+      .body = OpenOperation{.path = splitter->format_candidate_path(),
+                            .memory_use = std::get<OpenOperation>(open.body).memory_use,
+                            .lists_names_only = true},
+      .targets = open.targets,
+      .deadlines = coordinator.compute_deadlines(open.deadlines.timeout / 2, open.deadlines.skips_stragglers),
+      .on_state = std::bind_front(&SelectorSplitter::add_candidates, splitter)};
   query.on_done = [&coordinator, splitter, number, open = std::move(open)](Coverage query_coverage) mutable {
     coordinator.end_operation(number);
     coordinator.remove_group(number);
@@ -181,7 +182,8 @@ void start_open(Coordinator& coordinator, JobHistory& history, const OpenParamet
   Exchange open{.operation_number = number,
                 .body = OpenOperation{format_components(node_path), mode, path.options.where},
                 .targets = context->targets,
-                .deadlines = coordinator.compute_deadlines(path.options.get_open_timeout()),
+                .deadlines = coordinator.compute_deadlines(path.options.get_open_timeout(),
+                                                           path.options.skips_stragglers),
                 .on_state = [context](std::string_view state) { return context->add_records(state); },
                 .on_done = std::move(report_group)};
   std::get<OpenOperation>(open.body).survey_kind = path.options.survey_kind;

@@ -266,7 +266,8 @@ void PathLookup::query_nodes(const Path& path, const Path& node_path, bool is_li
 }
 
 void PathLookup::resolve_path(Path path, Duration timeout, Callback<OpenedGroup> on_done) {
-  path.options = {.timeout = timeout, .where = path.options.where};
+  path.options = {
+      .timeout = timeout, .where = path.options.where, .skips_stragglers = path.options.skips_stragglers};
   start_open(coordinator_, history_, {.path = path, .budget = budget_, .locator = &locator_},
              std::move(on_done));
 }
@@ -294,7 +295,8 @@ void PathLookup::stat_member_path(const Path& path, const Members& members, Call
 
 void PathLookup::list_member_directory(const Path& path, const Members& members, Callback<Listing> on_done) {
   query_listing(path, remove_first_component(path), members.membership->nodes,
-                coordinator_.compute_deadlines(path.options.timeout), members, std::move(on_done));
+                coordinator_.compute_deadlines(path.options.timeout, path.options.skips_stragglers), members,
+                std::move(on_done));
 }
 
 void PathLookup::query_status(const Path& path, const Path& node_path, const RangeSet& targets,
@@ -309,7 +311,8 @@ void PathLookup::query_status(const Path& path, const Path& node_path, const Ran
     if (is_rank) locator_.renew_leases(path, /*node_count=*/1);
     on_done(combine_statuses(path, answer->entries, answer->undecided));
   };
-  const Deadlines deadlines = coordinator_.compute_deadlines(path.options.timeout);
+  const Deadlines deadlines =
+      coordinator_.compute_deadlines(path.options.timeout, path.options.skips_stragglers);
   const RangeSet live_targets = targets - coordinator_.get_roster().get_failed_daemons();
   if (live_targets.size() <= 1)
     return query_nodes(path, node_path, false, targets, deadlines, members, report_status);
@@ -342,7 +345,8 @@ void PathLookup::list_directory(const Path& path, Callback<Listing> on_done) {
   }
   const RangeSet targets = select_targets(roster, path);
   if (targets.empty() && is_roster_directory(path, targets)) return on_done(std::move(listing));
-  const Deadlines deadlines = coordinator_.compute_deadlines(path.options.timeout);
+  const Deadlines deadlines =
+      coordinator_.compute_deadlines(path.options.timeout, path.options.skips_stragglers);
   // One directory of one node has nothing to resolve.
   if (!is_merged_path(path) && path.get_selector_count() == 0)
     return query_listing(path, path, targets, deadlines, {}, std::move(on_done));

@@ -117,14 +117,14 @@ void start_pin(Coordinator& coordinator, JobHistory& history, const PinParameter
     if (!result) coordinator.remove_group(files->group);
     on_done(result);
   };
-  coordinator.start_exchange(
-      {.operation_number = files->group,
-       .body = parameters.operation,
-       .targets = parameters.membership->nodes,
-       .arguments = parameters.membership->selections,
-       .deadlines = coordinator.compute_deadlines(parameters.options.get_open_timeout()),
-       .on_state = std::move(add_state),
-       .on_done = std::move(report_files)});
+  coordinator.start_exchange({.operation_number = files->group,
+                              .body = parameters.operation,
+                              .targets = parameters.membership->nodes,
+                              .arguments = parameters.membership->selections,
+                              .deadlines = coordinator.compute_deadlines(
+                                  parameters.options.get_open_timeout(), parameters.options.skips_stragglers),
+                              .on_state = std::move(add_state),
+                              .on_done = std::move(report_files)});
 }
 
 }  // namespace tgfs

@@ -15,6 +15,8 @@ constexpr uint64_t kEpochMargin = 1000;
 // waits for a repair, so that is later, when the operation that met the failure has ended.
 constexpr Duration kJoinPlanDelayPerDaemon = 1us;
 constexpr Duration kRepairPlanDelayPerDaemon = 6us;
+// The relays of one host or rack are found within this time of each other.
+constexpr Duration kMinRepairDelay = 200ms;
 constexpr Duration kSaveRetryInterval = 1s;
 // A removal that a crash undoes only makes results partial, so a slow disk need not fail it.
 constexpr Duration kMaxRemovalSaveWait = 2s;
@@ -49,10 +51,13 @@ Coordinator::Coordinator(Environment& environment, const Timing& timing, uint64_
                .front_end_id = roster_.get_front_end_id(),
                .lineage_id = roster_.get_front_end_id(),
                .known_roster_version = roster_.get_known_version()},
-      router_(environment, Role::kFrontEnd, timing, session_,
-              [this](GatherId id, PartialResult result, const RangeSet& declined, bool is_last) {
-                results_.push_back({id, std::move(result), is_last, declined});
-              }),
+      router_(
+          environment, Role::kFrontEnd, timing, session_,
+          [this](GatherId id, PartialResult result, const RangeSet& declined, bool is_last) {
+            results_.push_back({id, std::move(result), is_last, declined});
+          },
+          std::bind_front(&Coordinator::handle_stragglers, this)),
+      detector_(timing),
       route_(seal_route({})) {
   has_predecessor_ = roster_.get_epoch() != 0;
   roster_.set_epoch(session_.epoch);
@@ -113,29 +118,119 @@ void Coordinator::deliver_results() {
 void Coordinator::apply_health_report() {
   const HealthReport report = router_.get_peers().build_report();
   needs_repair_ |= roster_.apply_report(report);
-  // Repairs by a front end that is cut off would take apart a tree that works.
-  if (!is_isolated(report, *route_, fan_out_) && std::exchange(needs_repair_, false))
-    schedule_plan(kRepairPlanDelayPerDaemon);
-  if (roster_.needs_health_check()) schedule_health_check({});
+  // Repairs by a front end that is cut off, or whose links are still returning, would take apart a tree that
+  // works.
+  const bool was_isolated = std::exchange(is_isolated_, is_isolated(report, *route_, fan_out_));
+  if (was_isolated) min_repair_time_ = get_time() + timing_.heartbeat_interval;
+  if (!is_isolated_ && std::exchange(needs_repair_, false))
+    schedule_plan(kRepairPlanDelayPerDaemon, std::max(min_repair_time_, get_time() + kMinRepairDelay));
+  if (!report.faults.empty() || !roster_.get_failed_daemons().empty()) schedule_health_check({});
 }
 
 void Coordinator::schedule_health_check(Duration delay) {
   if (std::exchange(has_health_check_timer_, true)) return;
-  start_timer(get_time() + delay, [this] { check_suspect_nodes(); });
+  start_timer(get_time() + delay, [this] { start_health_checks(); });
 }
 
-// A report of a node's recovery waits for each hung relay above it to be replaced, whereas an operation
-// bypasses them.
-void Coordinator::check_suspect_nodes() {
+void Coordinator::start_health_checks() {
   has_health_check_timer_ = false;
-  RangeSet targets = roster_.choose_health_check_targets(kMaxUnmonitoredCheckCount);
-  if (targets.empty() || is_exiting_) return;
-  start_exchange({.operation_number = kUnorderedOperationNumber,
-                  .body = HealthCheckOperation{},
-                  .targets = std::move(targets),
-                  .deadlines = compute_deadlines(timing_.suspect_timeout),
-                  .on_done = [](const Coverage& /*coverage*/) {}});
-  schedule_health_check(timing_.heartbeat_interval / 2);
+  if (is_exiting_) return;
+  const RangeSet faults = roster_.get_unconfirmed_faults() - roster_.get_failed_daemons();
+  detector_.record_faults(faults - checked_nodes_);
+  // A verdict takes longer than an operation with a short timeout. Checks add load, so those of mere
+  // stragglers run one at a time.
+  RangeSet doubted = (detector_.find_doubted() & roster_.get_nodes()) - roster_.get_failed_daemons();
+  const bool has_doubt = !doubted.empty() || !faults.empty();
+  for (const auto& [id, stragglers] : stragglers_) doubted -= stragglers.silent | stragglers.late;
+  if (const RangeSet targets = (checked_nodes_.empty() ? doubted | faults : faults) - checked_nodes_;
+      !targets.empty()) {
+    schedule_detector_tick();
+    checked_nodes_ |= targets;
+    const uint64_t number = begin_operation();
+    start_exchange({.operation_number = number,
+                    .body = HealthCheckOperation{},
+                    .targets = targets,
+                    .deadlines = compute_deadlines(3 * timing_.suspect_timeout),
+                    .on_done = [this, number, targets](const Coverage& /*coverage*/) {
+                      end_operation(number);
+                      checked_nodes_ -= targets;
+                    }});
+  }
+  // A report of a node's recovery waits for each hung relay above it, whereas an operation bypasses them.
+  if (get_time() >= recheck_time_) {
+    recheck_time_ = get_time() + timing_.heartbeat_interval / 2;
+    RangeSet targets = roster_.choose_recheck_targets(kMaxUnmonitoredCheckCount);
+    if (targets.empty() && !has_doubt) return void(recheck_time_ = {});
+    start_exchange({.operation_number = kUnorderedOperationNumber,
+                    .body = HealthCheckOperation{},
+                    .targets = std::move(targets),
+                    .deadlines = compute_deadlines(timing_.suspect_timeout),
+                    .on_done = [](const Coverage& /*coverage*/) {}});
+  }
+  schedule_health_check(timing_.heartbeat_interval / 4);
+}
+
+void Coordinator::handle_stragglers(GatherId id, const Stragglers& stragglers) {
+  // Invariant: lateness counts only without interruption. The node has responded, or its relay is late too.
+  detector_.record_responses(std::exchange(stragglers_[id], stragglers).late - stragglers.late -
+                             stragglers.silent);
+  if (stragglers.empty()) return void(stragglers_.erase(id));
+  results_.push_back({.id = id});
+  schedule_detector_tick();
+  schedule_health_check(timing_.heartbeat_interval / 4);
+}
+
+void Coordinator::schedule_detector_tick() {
+  if (std::exchange(has_detector_timer_, true)) return;
+  start_timer(get_time() + timing_.get_tick_interval() / 2, [this] { advance_detector(); });
+}
+
+// A tick counts as its interval however late it is, so the front end's own delays count against no daemon.
+void Coordinator::advance_detector() {
+  has_detector_timer_ = false;
+  Stragglers observed;
+  for (const auto& [id, stragglers] : stragglers_) {
+    const uint32_t plan_number = exchanges_.at(id)->plan_number;
+    const RangeSet replaced =
+        plan_number == roster_.get_plan_number()
+            ? RangeSet()
+            : roster_.find_replaced_daemons(stragglers.silent | stragglers.late, plan_number);
+    observed.silent |= stragglers.silent - replaced;
+    observed.late |= stragglers.late - replaced;
+    results_.push_back({.id = id});
+  }
+  detector_.record_stragglers(observed, timing_.get_tick_interval() / 2);
+  // The relays that are lost with the nodes fail with them, so one plan repairs all their levels.
+  const RangeSet failed = detector_.find_failed(observed) - roster_.get_failed_daemons();
+  if (!(failed & roster_.get_nodes()).empty()) {
+    roster_.record_unreachable(failed, roster_.get_plan_number());
+    apply_health_report();
+  }
+  if (!stragglers_.empty() || !detector_.is_idle()) schedule_detector_tick();
+}
+
+void Coordinator::expire_stragglers(GatherId id) {
+  const auto position = stragglers_.find(id);
+  if (position == stragglers_.end()) return;
+  const Stragglers& stragglers = position->second;
+  ActiveExchange& active = *exchanges_.at(id);
+  const Deadlines& deadlines = active.exchange.deadlines;
+  const RangeSet awaited = active.find_awaited_nodes();
+  if (!(stragglers.silent | stragglers.late).includes(awaited)) return;
+  RangeSet remaining = awaited - detector_.find_expired(stragglers, deadlines.timeout);
+  if (active.plan_number != roster_.get_plan_number())
+    remaining -= roster_.find_replaced_daemons(remaining, active.plan_number);
+  if (!remaining.empty() &&
+      !(deadlines.skips_stragglers && detector_.find_skippable(stragglers).includes(remaining)))
+    return;
+  active.coverage.unreachable |= awaited;
+  if (!remaining.empty()) {
+    add_failure(active.coverage.failures,
+                {.outcome = Outcome::kTimedOut,
+                 .error = {EINPROGRESS, "no response yet, and stragglers=skip does not wait"},
+                 .nodes = std::move(remaining)});
+  }
+  finish_exchange(id);
 }
 
 void Coordinator::update_wakeup() {
@@ -220,7 +315,11 @@ JoinReply Coordinator::admit_daemon(const Join& join) {
     roster_.set_epoch(session_.epoch);
     schedule_plan(kJoinPlanDelayPerDaemon);  // A relay ignores a plan of a lower epoch than its last.
   }
-  if (admission->needs_plan) schedule_plan(kJoinPlanDelayPerDaemon);
+  if (admission->needs_plan) {
+    if (!detector_.is_idle())
+      detector_.record_responses(RangeSet::from_value(roster_.find_daemon(join.identity.name)));
+    schedule_plan(kJoinPlanDelayPerDaemon);
+  }
   JoinReply reply{.offered_generation = admission->offered_generation,
                   .return_path = join.return_path,
                   .first_generation = roster_.get_first_generation()};
@@ -230,9 +329,9 @@ JoinReply Coordinator::admit_daemon(const Join& join) {
   return reply;
 }
 
-void Coordinator::schedule_plan(Duration delay_per_daemon) {
+void Coordinator::schedule_plan(Duration delay_per_daemon, TimePoint min_time) {
   const auto daemon_count = static_cast<int64_t>(roster_.get_entries().size());
-  const TimePoint time = get_time() + 2ms + daemon_count * delay_per_daemon;
+  const TimePoint time = std::max(min_time, get_time() + 2ms + daemon_count * delay_per_daemon);
   if (plan_timer_ && plan_timer_->first <= time) return;
   if (plan_timer_) cancel_timer(*plan_timer_);
   plan_timer_ = start_timer(time, [this] { update_plan(); });
@@ -306,12 +405,12 @@ void Coordinator::remove_group(uint64_t group) {
   session_.open_groups.erase(group);
 }
 
-Deadlines Coordinator::compute_deadlines(Duration timeout) {
+Deadlines Coordinator::compute_deadlines(Duration timeout, bool skips_stragglers) {
   const Duration margin = std::min<Duration>(std::clamp<Duration>(timeout / 20, 20ms, 500ms), timeout / 12);
   // The scheduling delays of this process and of the caller do not shrink with the timeout.
   const Duration caller_margin = std::max(margin, std::min<Duration>(100ms, timeout / 5));
   const TimePoint end = get_time() + timeout - caller_margin;
-  return {.timeout = timeout, .node = end - margin, .end = end};
+  return {.timeout = timeout, .node = end - margin, .end = end, .skips_stragglers = skips_stragglers};
 }
 
 GatherId Coordinator::start_exchange(Exchange exchange) {
@@ -324,25 +423,23 @@ GatherId Coordinator::start_exchange(Exchange exchange) {
     targets -= result.covered;
     results_.push_back({id, std::move(result)});
   }
-  RangeSet failed_nodes = targets & roster_.get_failed_daemons();
-  RangeSet skipped = has_expired ? targets : failed_nodes;
-  if (exchange.is_health_check()) skipped = {};
+  const bool is_health_check = exchange.is_health_check();
+  RangeSet skipped = has_expired       ? targets
+                     : is_health_check ? RangeSet()
+                                       : targets & roster_.get_failed_daemons();
   targets -= skipped;
   if (targets.empty()) {
     results_.push_back({.id = id, .is_last = true});
   } else {
     const Operation operation{session_, exchange.operation_number, std::move(exchange.body)};
     // The gather keeps this route, so a retry cannot reach a node server that has replaced the first target.
-    router_.start_gather(id,
-                         {.operation = encode_value(operation),
+    GatherRequest request{.operation = encode_value(operation),
                           .route = route_,
                           .targets = std::move(targets),
                           .arguments = std::move(exchange.arguments),
-                          .node_deadline = exchange.deadlines.node,
-                          .min_probe_timeout = timing_.get_probe_timeout_floor(exchange.deadlines.timeout),
-                          .is_health_check = exchange.is_health_check(),
-                          .is_fetch = std::holds_alternative<FetchOperation>(operation.body),
-                          .confirmed_failures = std::move(failed_nodes)});
+                          .node_deadline = exchange.deadlines.node};
+    request.classify_operation(operation);
+    router_.start_gather(id, std::move(request));
   }
   const TimerId timer = start_timer(exchange.deadlines.end, [this, id] { finish_exchange(id); });
   exchanges_[id] = std::make_shared<ActiveExchange>(
@@ -365,17 +462,10 @@ void Coordinator::apply_result(ResultEvent event) {
   }
   coverage.unreachable |= event.result.unreachable;
   coverage.unreachable |= event.declined;
-  roster_.record_replies(event.result.covered);
-  if (active->exchange.is_health_check()) roster_.record_recovery(event.result.covered, active->plan_number);
-  if (!event.result.unreachable.empty() &&
-      !is_isolated(router_.get_peers().build_report(), *route_, fan_out_)) {
-    // Invariant: no operation's timeout decides a node's health, which all operations share.
-    if (timing_.get_probe_timeout_floor(active->exchange.deadlines.timeout) <
-        timing_.get_min_probe_timeout()) {
-      roster_.request_health_check(event.result.unreachable);
-    } else {
-      roster_.record_unreachable(event.result.unreachable, active->plan_number);
-    }
+  roster_.record_replies(event.result.covered, active->plan_number);
+  detector_.record_responses(event.result.covered);
+  if (!event.result.unreachable.empty()) {
+    roster_.record_unreachable(event.result.unreachable, active->plan_number);
     apply_health_report();
   }
   for (Failure& failure : event.result.failures) add_failure(coverage.failures, std::move(failure));
@@ -388,7 +478,7 @@ void Coordinator::apply_result(ResultEvent event) {
                               : exchange.on_covered_state(event.result.covered, *event.result.state);
     if (!status) add_failure(coverage.failures, {.error = status.error(), .nodes = event.result.covered});
   }
-  if (event.is_last) finish_exchange(event.id);
+  event.is_last ? finish_exchange(event.id) : expire_stragglers(event.id);
 }
 
 void Coordinator::finish_exchange(GatherId id) {
@@ -403,16 +493,15 @@ void Coordinator::cancel_exchange(GatherId id) {
   const auto entry = exchanges_.extract(id);
   if (entry.empty()) return;
   cancel_timer(entry.mapped()->deadline_timer);
+  stragglers_.erase(id);
   router_.cancel_gather(id);
 }
 
 std::optional<ExchangeProgress> Coordinator::find_exchange(GatherId id) const {
   const auto position = exchanges_.find(id);
   if (position == exchanges_.end()) return std::nullopt;
-  const auto& [exchange, coverage, timer, plan_number] = *position->second;
-  return ExchangeProgress{exchange.deadlines,
-                          exchange.targets - coverage.covered - coverage.unreachable - coverage.skipped,
-                          coverage.failures};
+  const ActiveExchange& active = *position->second;
+  return ExchangeProgress{active.exchange.deadlines, active.find_awaited_nodes(), active.coverage.failures};
 }
 
 Coordinator::TimerId Coordinator::start_timer(TimePoint time, std::function<void()> on_expiry) {

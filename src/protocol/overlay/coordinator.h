@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "protocol/overlay/daemon_config.h"
+#include "protocol/overlay/failure_detector.h"
 #include "protocol/overlay/invariant.h"
 #include "protocol/overlay/roster.h"
 #include "protocol/overlay/roster_saver.h"
@@ -19,8 +20,9 @@ namespace tgfs {
 // The deadlines of one operation, which leave time to return its result within the caller's timeout.
 struct Deadlines {
   Duration timeout{};
-  TimePoint node;  // A node replies with what it has.
-  TimePoint end;   // The front end stops waiting.
+  TimePoint node;                 // A node replies with what it has.
+  TimePoint end;                  // The front end stops waiting.
+  bool skips_stragglers = false;  // It stops earlier, as soon as only stragglers remain.
 };
 
 // How an exchange ended. A target in none of these sets did not reply in time.
@@ -28,7 +30,7 @@ struct Coverage {
   RangeSet covered;
   RangeSet unreachable;  // The operation may have reached these nodes.
   RangeSet skipped;      // The operation was never sent to these nodes, which were known to have failed.
-  std::vector<Failure> failures;
+  std::vector<Failure> failures;  // Of covered nodes, and with EINPROGRESS of skipped stragglers.
   // If set, the states that were delivered must not be used, and every target has failed with this error.
   std::optional<Error> violation;
 };
@@ -50,7 +52,7 @@ struct Exchange {
   std::function<Status(const RangeSet& nodes, std::string_view state)> on_covered_state;
   std::function<void(Coverage)> on_done;
 
-  bool is_health_check() const { return operation_number == kUnorderedOperationNumber; }
+  bool is_health_check() const { return std::holds_alternative<HealthCheckOperation>(body); }
 };
 
 struct ExchangeProgress {
@@ -92,7 +94,7 @@ class Coordinator final : public StateMachine {
   }
   void begin_answer_generation() { end_operation(session_.answer_generation = begin_operation()); }
 
-  Deadlines compute_deadlines(Duration timeout);
+  Deadlines compute_deadlines(Duration timeout, bool skips_stragglers = false);
   GatherId start_exchange(Exchange exchange);
   // Ends the exchange with the replies that it has. Does nothing if it has ended.
   void finish_exchange(GatherId id);
@@ -125,6 +127,10 @@ class Coordinator final : public StateMachine {
     Coverage coverage;
     TimerId deadline_timer;
     uint32_t plan_number = 0;
+
+    RangeSet find_awaited_nodes() const {
+      return exchange.targets - coverage.covered - coverage.unreachable - coverage.skipped;
+    }
   };
 
   struct ResultEvent {
@@ -140,10 +146,15 @@ class Coordinator final : public StateMachine {
   // A `save_status` that is an error refuses the joins that needed the save.
   void answer_joins(const Status& save_status, const RosterSaver::Joins& joins);
   void handle_save_result(const Status& status, const RosterSaver::Joins& joins);
-  void schedule_plan(Duration delay_per_daemon);
+  void schedule_plan(Duration delay_per_daemon, TimePoint min_time = {});
   void update_plan();
   void schedule_health_check(Duration delay);
-  void check_suspect_nodes();
+  void start_health_checks();
+  void handle_stragglers(GatherId id, const Stragglers& stragglers);
+  void schedule_detector_tick();
+  void advance_detector();
+  // Ends the exchange if it awaits only stragglers that have had their time.
+  void expire_stragglers(GatherId id);
   void apply_result(ResultEvent event);
   void deliver_results();
   void apply_health_report();
@@ -159,6 +170,11 @@ class Coordinator final : public StateMachine {
   NoticeHandler on_notice_;
   SessionState session_;
   Router router_;
+  FailureDetector detector_;
+  std::map<GatherId, Stragglers> stragglers_;  // Of the exchanges that have any.
+  RangeSet checked_nodes_;                     // The targets of the pending health checks.
+  TimePoint recheck_time_;
+  TimePoint min_repair_time_;
   RouteBuilder route_builder_;
   RoutePointer route_;
   std::map<GatherId, std::shared_ptr<ActiveExchange>> exchanges_;
@@ -172,8 +188,10 @@ class Coordinator final : public StateMachine {
   std::optional<TimerId> plan_timer_;
   bool has_predecessor_ = false;
   bool has_health_check_timer_ = false;
+  bool has_detector_timer_ = false;
   bool has_save_timer_ = false;
   bool needs_repair_ = false;
+  bool is_isolated_ = false;
   bool is_exiting_ = false;
 };
 

@@ -24,9 +24,9 @@ class HedgePolicy {
   }
 
   // Returns the silence after which a relay is bypassed: between 2/5 of Timing::hedge_delay and all of it.
-  Duration get_delay() const { return keepalive_interval_ + 2 * get_connect_delay(); }
-  // The same for a relay whose host has not accepted a new connection.
-  Duration get_connect_delay() const { return std::max(peak_lateness_, keepalive_interval_ / 2); }
+  Duration get_delay() const {
+    return keepalive_interval_ + std::max(2 * peak_lateness_, keepalive_interval_);
+  }
 
   // A new link costs a TLS handshake on the event loop. When many relays are late at once, hedging them all
   // would take seconds, and delay their replies and every deadline.

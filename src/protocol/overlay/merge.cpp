@@ -46,7 +46,6 @@ PartialResult merge_own_results(const OperationBody& operation, std::vector<Part
       add_failure(merged.failures, make_violation_failure(status.error()));
     }
     merged.unreachable |= result->unreachable;
-    merged.disconnected |= result->disconnected;
     for (Failure& failure : result->failures) add_failure(merged.failures, std::move(failure));
     if (result->state) states.emplace_back(*result->state);
   }

@@ -13,6 +13,7 @@
 #include "protocol/overlay/operation.h"
 #include "protocol/overlay/partial_result.h"
 #include "protocol/overlay/query_messages.h"
+#include "protocol/overlay/stragglers.h"
 
 namespace tgfs {
 
@@ -139,13 +140,12 @@ struct Request {
   std::string_view operation;  // An encoded Operation.
   // If not 0, the receiver is a proxy: it bypasses the root of `route`. Counts the proxies so far.
   uint32_t proxy_depth = 0;
-  Duration host_silence{};       // For a proxy: how long the host of that root has been silent.
-  Duration send_time{};          // As in Heartbeat.
-  Duration min_probe_timeout{};  // See Timing::get_probe_timeout_floor.
+  bool is_host_lost = false;  // For a proxy: the host of that root ignores new connections.
+  Duration send_time{};       // As in Heartbeat.
 
   // `operation` is last, so that the send queues of links can share it.
-  TGFS_FIELDS(incarnation, attempt, budget, route, targets, arguments, proxy_depth, host_silence, send_time,
-              min_probe_timeout, operation)
+  TGFS_FIELDS(incarnation, attempt, budget, route, targets, arguments, proxy_depth, is_host_lost, send_time,
+              operation)
 };
 
 // A node sends one reply to a request. A relay sends one or more, over disjoint nodes; an empty one is
@@ -155,8 +155,9 @@ struct Reply {
   PartialResult result;
   RangeSet declined;         // Targets that the sender gives up without any evidence that they have failed.
   bool is_admitted = false;  // It answers a fetch within the front end's window, so no link refuses it.
+  Stragglers stragglers;     // Replaces those of the attempt's earlier replies.
 
-  TGFS_FIELDS(attempt, is_admitted, result, declined)  // make_refused_reply depends on the order.
+  TGFS_FIELDS(attempt, is_admitted, result, declined, stragglers)  // make_refused_reply depends on the order.
 };
 
 struct Exit {

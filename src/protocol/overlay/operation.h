@@ -233,7 +233,8 @@ struct ShutdownOperation {
   TGFS_FIELDS(stop_policy)
 };
 
-// No state. Finds out whether nodes that the front end skips have recovered.
+// No state. Finds out whether stragglers have failed, or with kUnorderedOperationNumber whether failed nodes
+// have recovered.
 struct HealthCheckOperation {};
 
 // State: see EventClasses. A node's argument is an EventsArgument.

@@ -36,14 +36,12 @@ struct FirstReadResult {
 
 struct PartialResult {
   RangeSet covered;      // The nodes whose own replies `failures` and `state` hold.
-  RangeSet unreachable;  // Nodes for which the sender no longer waits. They may have run the operation.
+  RangeSet unreachable;  // Nodes that refuse the sender's connections. They may have run the operation.
   std::vector<Failure> failures;
   std::optional<std::string> state;
   std::optional<FirstReadResult> first_read;
-  // Those of `unreachable` whose hosts refused or ignored their parent. Only that path may have failed.
-  RangeSet disconnected;
 
-  TGFS_FIELDS(covered, unreachable, disconnected, failures, state, first_read)
+  TGFS_FIELDS(covered, unreachable, failures, state, first_read)
 };
 
 inline PartialResult widen_result(FirstReadResult result) {

@@ -11,8 +11,7 @@ std::optional<std::string> make_refused_reply(std::string_view prefix, const Err
   const Result<bool> can_refuse = catch_decode_error([&]() -> Result<bool> {
     ByteReader reader(prefix);
     if (reader.read_varint() != message.index()) return false;
-    reader.read(reply.attempt, reply.is_admitted, result.covered, result.unreachable, result.disconnected,
-                result.failures);
+    reader.read(reply.attempt, reply.is_admitted, result.covered, result.unreachable, result.failures);
     return !reply.is_admitted && reader.read_varint() != 0;  // Whether a state follows.
   });
   if (!can_refuse.value_or(false)) return std::nullopt;

@@ -12,6 +12,7 @@ static_assert(kMaxBufferedBytes * 2 < kMaxMessageBytes);
 
 // Late results and health changes that arrive within this time share one message.
 constexpr Duration kBatchDelay = std::chrono::milliseconds(5);
+constexpr Duration kStragglerBatchDelay = std::chrono::milliseconds(2);
 // A relay does not hold its results for this fraction of its targets: its crash would lose them all.
 constexpr uint64_t kEarlyFlushDivisor = 16;
 constexpr size_t kMaxPreviousRouteCount = 4;
@@ -21,7 +22,7 @@ constexpr size_t kMaxPreviousRouteCount = 4;
 Relay::Relay(Environment& environment, DaemonConfig config)
     : ChildDaemon(environment, std::move(config)),
       router_(environment, Role::kRelay, get_config().timing, get_session(),
-              std::bind_front(&Relay::handle_result, this)),
+              std::bind_front(&Relay::handle_result, this), std::bind_front(&Relay::handle_stragglers, this)),
       filters_(get_config().plugins),
       filter_jobs_(environment, [this] { update_wakeup(); }),
       queries_(environment, get_config().timing, get_config().budget,
@@ -71,17 +72,15 @@ void Relay::handle_request(LinkId link, Request& request, Operation& operation) 
                .keepalive_time = now + get_config().timing.get_keepalive_interval(),
                .deadline = now + request.budget + kMaxFilterJobWait};
   forwarded.results.reserve(route->children.size());
-  router_.start_gather(
-      gather, {.operation = std::string(request.operation),
-               .route = std::move(route),
-               .targets = std::move(request.targets),
-               .arguments = std::move(request.arguments),
-               .node_deadline = now + request.budget,
-               .min_probe_timeout = request.min_probe_timeout,
-               .proxy_depth = request.proxy_depth,
-               .host_silence = request.host_silence,
-               .is_health_check = std::holds_alternative<HealthCheckOperation>(forwarded.operation.body),
-               .is_fetch = std::holds_alternative<FetchOperation>(forwarded.operation.body)});
+  GatherRequest gather_request{.operation = std::string(request.operation),
+                               .route = std::move(route),
+                               .targets = std::move(request.targets),
+                               .arguments = std::move(request.arguments),
+                               .node_deadline = now + request.budget,
+                               .proxy_depth = request.proxy_depth,
+                               .is_host_lost = request.is_host_lost};
+  gather_request.classify_operation(forwarded.operation);
+  router_.start_gather(gather, std::move(gather_request));
 }
 
 void Relay::refuse_request(LinkId link, const Request& request, const Operation& operation,
@@ -102,7 +101,10 @@ std::optional<QuerySource> Relay::find_parent(GatherId gather) const {
 
 void Relay::handle_result(GatherId gather, PartialResult result, const RangeSet& declined, bool is_last) {
   ForwardedRequest& request = requests_.at(gather);
-  if (!declined.empty()) send_message(get_environment(), request.link, Reply{request.attempt, {}, declined});
+  if (!declined.empty()) {
+    send_message(get_environment(), request.link,
+                 Reply{.attempt = request.attempt, .declined = declined, .stragglers = request.stragglers});
+  }
   size_t state_bytes = result.state ? result.state->size() : 0;
   if (result.first_read && result.first_read->state) state_bytes += result.first_read->state->size();
   // A merge takes several times the size of its states outside the budget, so a large result travels alone.
@@ -129,13 +131,23 @@ void Relay::handle_result(GatherId gather, PartialResult result, const RangeSet&
   if (is_last && request.running_merge_count == 0) requests_.erase(gather);
 }
 
+// The results so far go with the stragglers, because the front end may not wait for the latter.
+void Relay::handle_stragglers(GatherId gather, const Stragglers& stragglers) {
+  ForwardedRequest& request = requests_.at(gather);
+  request.stragglers = stragglers;
+  request.has_new_stragglers = true;
+  request.flush_time = std::min(request.flush_time, get_environment().get_time() + kStragglerBatchDelay);
+}
+
 // One reply renews the keepalive of all confirmed requests of its link, so their cost does not grow with the
 // load.
 void Relay::send_reply(ForwardedRequest& request, PartialResult result) {
   send_message(get_environment(), request.link,
                Reply{.attempt = request.attempt,
                      .result = std::move(result),
-                     .is_admitted = std::holds_alternative<FetchOperation>(request.operation.body)});
+                     .is_admitted = std::holds_alternative<FetchOperation>(request.operation.body),
+                     .stragglers = request.stragglers});
+  request.has_new_stragglers = false;
   request.has_replied = true;
   const TimePoint keepalive_time =
       get_environment().get_time() + get_config().timing.get_keepalive_interval();
@@ -180,6 +192,7 @@ void Relay::flush_results(GatherId gather, ForwardedRequest& request) {
     PartialResult merged = merge_results(request.operation.body, std::exchange(request.results, {}), filter);
     send_reply(request, std::move(merged));
   }
+  if (request.has_new_stragglers) send_reply(request, {});
   request.memory->force_size(request.memory->size() - std::exchange(request.buffered_bytes, 0));
   request.has_flushed = true;
   request.flush_time = get_environment().get_time() + get_config().timing.progress_interval;
@@ -211,9 +224,6 @@ void Relay::handle_heartbeat(LinkId link, const Heartbeat& heartbeat) {
 }
 
 bool Relay::handle_child_message(LinkId link, Message& message) {
-  const TimePoint now = get_environment().get_time();
-  if (now >= isolation_time_) router_.get_peers().discard_silence();
-  isolation_time_ = now + get_config().timing.get_max_regular_silence();
   if (auto* joins = std::get_if<JoinBatch>(&message)) {
     if (joins->should_keep_link && !joins->joins.empty())
       router_.get_peers().adopt_link(joins->joins.front().identity, link);
@@ -257,7 +267,6 @@ void Relay::prepare_exit(const Exit* request) {
 
 void Relay::run_timers() {
   const TimePoint now = get_environment().get_time();
-  if (now >= isolation_time_) return;
   router_.advance_time();
   queries_.advance_time();
   joins_.advance_time();
@@ -283,7 +292,7 @@ TimePoint Relay::finish_event() {
                                queries_.finish_event(), notices_.get_send_time()});
   for (const auto& [gather, request] : requests_)
     wakeup = std::min({wakeup, request.flush_time, request.keepalive_time});
-  return std::max(wakeup, get_environment().get_time()) < isolation_time_ ? wakeup : kNever;
+  return wakeup;
 }
 
 }  // namespace tgfs

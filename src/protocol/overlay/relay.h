@@ -35,11 +35,13 @@ class Relay final : public ChildDaemon {
     size_t attached_bytes = 0;  // Of all first reads' contents so far.
     uint64_t target_count = 0;
     uint64_t covered_count = 0;
+    Stragglers stragglers;
     TimePoint flush_time;
     TimePoint keepalive_time;
     TimePoint deadline;
     bool has_replied = false;
     bool has_flushed = false;
+    bool has_new_stragglers = false;
     bool has_last_result = false;  // Set after the flush of that result.
     size_t running_merge_count = 0;
   };
@@ -62,6 +64,7 @@ class Relay final : public ChildDaemon {
   void refuse_request(LinkId link, const Request& request, const Operation& operation, const Error& error);
   std::optional<QuerySource> find_parent(GatherId gather) const;
   void handle_result(GatherId gather, PartialResult result, const RangeSet& declined, bool is_last);
+  void handle_stragglers(GatherId gather, const Stragglers& stragglers);
   void send_reply(ForwardedRequest& request, PartialResult result);
   void flush_results(GatherId gather, ForwardedRequest& request);
   void start_merge(GatherId gather, ForwardedRequest& request, std::shared_ptr<Filter> filter);
@@ -78,9 +81,6 @@ class Relay final : public ChildDaemon {
   std::map<GatherId, ForwardedRequest> requests_;
   GatherId next_gather_ = 1;
   TimePoint report_time_ = kNever;
-  // A relay that has received nothing by this time is itself cut off. Its timers stop until the next message,
-  // so it suspects no child and reports no progress, and its parent bypasses it.
-  TimePoint isolation_time_ = kNever;
 };
 
 }  // namespace tgfs

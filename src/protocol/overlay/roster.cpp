@@ -399,7 +399,7 @@ void Roster::set_health(NodeId id, std::optional<Health> health, std::string rea
   up_daemons_.erase(id);
   failed_daemons_.erase(id);
   down_daemons_.erase(id);
-  unreachable_nodes_.erase(id);
+  unreachable_daemons_.erase(id);
   if (health == Health::kDown) down_daemons_.insert(id);
   if (entry.has_failed()) failed_daemons_.insert(id);
   if (health != Health::kUp) return;
@@ -407,21 +407,27 @@ void Roster::set_health(NodeId id, std::optional<Health> health, std::string rea
   entry.rejoin_count = 0;
 }
 
-void Roster::record_unreachable(const RangeSet& nodes, uint32_t plan_number) {
-  unconfirmed_faults_ -= nodes;
-  ((nodes & nodes_) - failed_daemons_).for_each([&](uint64_t id) {
-    // The failure of one incarnation is no evidence about its successor.
-    if (entries_[id].first_plan_number <= plan_number) unreachable_nodes_.insert(id);
+RangeSet Roster::find_replaced_daemons(const RangeSet& daemons, uint32_t plan_number) const {
+  RangeSet replaced;
+  daemons.for_each([&](uint64_t id) {
+    if (id >= entries_.size() || entries_[id].first_plan_number > plan_number) replaced.insert(id);
   });
+  return replaced;
 }
 
-RangeSet Roster::choose_health_check_targets(uint64_t max_unmonitored_count) {
+void Roster::record_unreachable(const RangeSet& daemons, uint32_t plan_number) {
+  unconfirmed_faults_ -= daemons;
+  // The failure of one incarnation is no evidence about its successor.
+  const RangeSet new_daemons = (daemons & (nodes_ | relays_)) - failed_daemons_;
+  unreachable_daemons_ |= new_daemons - find_replaced_daemons(new_daemons, plan_number);
+}
+
+RangeSet Roster::choose_recheck_targets(uint64_t max_unmonitored_count) {
   const RangeSet suspects = (failed_daemons_ - down_daemons_) & nodes_;
   const RangeSet unmonitored = suspects - reported_faults_;
   unchecked_nodes_ = unchecked_nodes_ & unmonitored;
   if (unchecked_nodes_.empty()) unchecked_nodes_ = unmonitored;
-  RangeSet targets = (suspects & reported_faults_) | unconfirmed_faults_;
-  targets |= (std::exchange(requested_checks_, {}) & nodes_) - failed_daemons_;
+  RangeSet targets = suspects & reported_faults_;
   for (uint64_t count = 0; count < max_unmonitored_count && !unchecked_nodes_.empty(); ++count) {
     targets.insert(unchecked_nodes_.front());
     unchecked_nodes_.erase(unchecked_nodes_.front());
@@ -429,8 +435,9 @@ RangeSet Roster::choose_health_check_targets(uint64_t max_unmonitored_count) {
   return targets;
 }
 
-void Roster::record_recovery(const RangeSet& nodes, uint32_t plan_number) {
-  (nodes - down_daemons_).for_each([&](uint64_t id) {
+void Roster::record_replies(const RangeSet& nodes, uint32_t plan_number) {
+  unreachable_daemons_ -= nodes;
+  ((failed_daemons_ & nodes) - down_daemons_).for_each([&](uint64_t id) {
     if (update_health(id, Health::kUp, {}, plan_number) && reported_faults_.contains(id))
       unconfirmed_faults_.insert(id);
   });
@@ -438,7 +445,7 @@ void Roster::record_recovery(const RangeSet& nodes, uint32_t plan_number) {
 
 bool Roster::record_cut_off_nodes(const RangeSet& nodes, TimePoint now, Duration min_duration) {
   bool needs_plan = false;
-  nodes.for_each([&](uint64_t id) {
+  (nodes & reported_faults_).for_each([&](uint64_t id) {
     // At the end of a partition, the front end may merely be the first to connect.
     const auto position = cut_times_.try_emplace(static_cast<NodeId>(id), now).first;
     if (now - position->second < min_duration || entries_[id].parent == kNoNode) return;
@@ -472,7 +479,7 @@ bool Roster::apply_report(const HealthReport& report) {
   for (const Fault& fault : report.faults) {
     reported_faults_ |= fault.daemons;
     // A relay that is cut off from healthy nodes reports them, so a health check must confirm each fault.
-    unconfirmed_faults_ |= (fault.daemons & nodes_) - failed_daemons_ - unreachable_nodes_;
+    unconfirmed_faults_ |= (fault.daemons & nodes_) - failed_daemons_ - unreachable_daemons_;
     (fault.daemons - unconfirmed_faults_).for_each([&](uint64_t id) {
       apply_health(id, fault.health, fault.reason);
     });
@@ -480,7 +487,7 @@ bool Roster::apply_report(const HealthReport& report) {
   unconfirmed_faults_ = unconfirmed_faults_ & reported_faults_;
   // The parents of these nodes have failed too, as on one hung machine. Each new parent presumes its children
   // up, so operations would otherwise wait for them once for each level.
-  (unreachable_nodes_ - report.up).for_each([&](uint64_t id) {
+  (unreachable_daemons_ - report.up).for_each([&](uint64_t id) {
     apply_health(id, Health::kSuspect, "no answer to an operation, or from its parent");
   });
   return has_relay_changed;

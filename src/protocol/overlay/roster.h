@@ -113,18 +113,19 @@ class Roster {
   // Whether `join_daemon` would add or replace an entry.
   bool changes_entry(const Join& join) const;
   Result<Admission> join_daemon(const Join& join);
-  // Records nodes that no path of an operation could reach. `apply_report` makes each one suspect as soon as
-  // no parent reports it as up, unless `record_replies` names it first. The operation used the route of
+  // Records daemons that no path of an operation could reach. `apply_report` makes each one suspect as soon
+  // as no parent reports it as up, unless `record_replies` names it first. The operation used the route of
   // `plan_number`.
-  void record_unreachable(const RangeSet& nodes, uint32_t plan_number);
-  void record_replies(const RangeSet& nodes) { unreachable_nodes_ -= nodes; }
-  void request_health_check(const RangeSet& nodes) { requested_checks_ |= nodes; }
-  // Returns the nodes for the next health check: the suspect ones that a parent monitors, which answers for
-  // them at once, and the next `max_unmonitored_count` of the others.
-  RangeSet choose_health_check_targets(uint64_t max_unmonitored_count);
-  // Records nodes that have answered a health check. They are up, although a parent that hangs still reports
-  // them.
-  void record_recovery(const RangeSet& nodes, uint32_t plan_number);
+  void record_unreachable(const RangeSet& daemons, uint32_t plan_number);
+  // `nodes` are up, although a parent that hangs may still report them.
+  void record_replies(const RangeSet& nodes, uint32_t plan_number);
+  // Returns the nodes that a parent reports as failed, although no operation has failed to reach them.
+  const RangeSet& get_unconfirmed_faults() const { return unconfirmed_faults_; }
+  // Returns the suspect nodes to check next: those that a parent monitors, which responds for them at once,
+  // and the next `max_unmonitored_count` of the others.
+  RangeSet choose_recheck_targets(uint64_t max_unmonitored_count);
+  // Returns those of `daemons` that have another incarnation than in the route of `plan_number`.
+  RangeSet find_replaced_daemons(const RangeSet& daemons, uint32_t plan_number) const;
   // Records nodes that the front end has reached, but not their parents. Returns whether that has lasted for
   // `min_duration` for one of them, which then needs a new plan.
   bool record_cut_off_nodes(const RangeSet& nodes, TimePoint now, Duration min_duration);
@@ -151,9 +152,6 @@ class Roster {
   // Returns kNoNode for an unknown or removed daemon.
   NodeId find_daemon(const std::string& name) const;
   const RangeSet& get_nodes() const { return nodes_; }
-  bool needs_health_check() const {
-    return !unconfirmed_faults_.empty() || !requested_checks_.empty() || !failed_daemons_.empty();
-  }
   const RangeSet& get_failed_daemons() const { return failed_daemons_; }
   // Returns the entry kUnknownNodesName, or an empty set if the roster lacks no node.
   const RangeSet& get_unknown_nodes() const { return unknown_nodes_; }
@@ -211,12 +209,11 @@ class Roster {
   RangeSet up_daemons_;
   RangeSet failed_daemons_;
   RangeSet down_daemons_;
-  RangeSet unreachable_nodes_;
+  RangeSet unreachable_daemons_;
   RangeSet reported_faults_;
   RangeSet unconfirmed_faults_;  // Reported by a parent, but no operation has failed to reach them since.
   RangeSet unchecked_nodes_;  // The unmonitored ones that the current round of health checks has yet to ask.
   std::map<NodeId, TimePoint> cut_times_;  // Of nodes that their parents have not reported as up since.
-  RangeSet requested_checks_;
   RangeSet unsaved_daemons_;
   uint64_t name_checksum_ = 0;
   std::set<std::string> awaited_node_names_;  // Those of `lost_node_names` that have no entry.

@@ -1,5 +1,6 @@
 // Sends an operation down a route and gathers the replies, so that each node is counted exactly once. The
-// front end and the relays share it.
+// front end and the relays share it. It awaits each node that does not refuse its connection, and reports the
+// stragglers; FailureDetector decides about those.
 //
 // To bypass a relay, a daemon connects to that relay's children. Its links for this are bounded. Beyond the
 // bound, one of its child relays does so as its proxy, and without a proxy it declines the targets, which
@@ -11,7 +12,6 @@
 #include <string>
 #include <vector>
 
-#include "base/common/awaited_response.h"
 #include "protocol/overlay/hedge_policy.h"
 #include "protocol/overlay/messages.h"
 #include "protocol/overlay/peer_table.h"
@@ -26,12 +26,13 @@ struct GatherRequest {
   RangeSet targets;
   NodeArguments arguments;
   TimePoint node_deadline;
-  Duration min_probe_timeout{};  // These three are as in Request.
-  uint32_t proxy_depth = 0;
-  Duration host_silence{};
-  bool is_health_check = false;  // The front end knows that the targets have failed.
+  uint32_t proxy_depth = 0;  // These two are as in Request.
+  bool is_host_lost = false;
+  bool is_health_check = false;  // The targets are not expected to respond.
+  bool is_recheck = false;       // A health check of failed nodes. It does not await a link that has failed.
   bool is_fetch = false;         // Its replies can be large.
-  RangeSet confirmed_failures;   // Targets that the front end itself has already failed to reach.
+
+  void classify_operation(const Operation& decoded_operation);
 };
 
 struct RouterCounters {
@@ -46,9 +47,11 @@ class Router {
   // `is_last` ends the gather. It must not call the router.
   using ResultHandler =
       std::function<void(GatherId gather, PartialResult result, const RangeSet& declined, bool is_last)>;
+  // Receives each change of a gather's stragglers. It must not call the router.
+  using StragglerHandler = std::function<void(GatherId gather, const Stragglers& stragglers)>;
 
   Router(Environment& environment, Role role, const Timing& timing, const SessionState& session,
-         ResultHandler on_result);
+         ResultHandler on_result, StragglerHandler on_stragglers);
 
   // The caller chooses `id` and never reuses it. `request.targets` is not empty.
   void start_gather(GatherId id, GatherRequest request);
@@ -58,63 +61,65 @@ class Router {
   bool handle_message(LinkId link, Message& message);
   void handle_link_closed(LinkId link, const Error& error);
   void advance_time();
-  TimePoint get_wakeup() const;
+  TimePoint get_wakeup() const { return peers_.get_next_tick(); }
 
-  // Returns the nodes that have answered the front end after their parent could not connect to them.
+  // Returns the nodes that have responded to the front end after their parent could not reach them.
   RangeSet take_cut_off_nodes() { return std::exchange(cut_off_nodes_, {}); }
   PeerTable& get_peers() { return peers_; }
   const RouterCounters& get_counters() const { return counters_; }
 
  private:
-  // One request to one peer.
+  // One request to one peer. Each time is a value of PeerTable::get_running_time.
   struct Attempt {
     RoutePointer route;
     RoutePointer proxy;  // The peer, if it is not the root of `route`.
     LinkId link = kNoLink;
-    RangeSet awaited;      // Targets on which the peer has not reported.
-    RangeSet discarded;    // Targets whose reply was discarded, and is now up to the hedge.
-    Duration send_time{};  // These three are values of `get_running_time`.
-    Duration next_probe_time{};
+    RangeSet awaited;       // Targets on which the peer has not reported.
+    RangeSet discarded;     // Targets whose reply was discarded, and is now up to the hedge.
+    Stragglers stragglers;  // From a relay's last reply.
+    Duration send_time{};
     Duration next_hedge_time{};
     bool has_reply = false;
     bool is_hedged = false;
-    bool is_confirmation = false;  // See `confirm_failures`.
-    AwaitedResponse response;      // Until `awaited` is empty.
+    AwaitedResponse response;  // Until `awaited` is empty.
 
     // Once a relay has confirmed a request, each of its replies shows progress, whichever request it is for.
-    Duration get_progress_time(const Peer& peer) const {
-      return has_reply ? peer.last_reply_time : send_time;
-    }
+    Duration get_progress_time(const Peer& peer) const { return has_reply ? peer.reply_time : send_time; }
     const RoutePointer& get_receiver() const { return proxy ? proxy : route; }
+    // Returns the targets that it has awaited.
+    RangeSet end() {
+      response = {};
+      return std::exchange(awaited, {});
+    }
   };
 
   struct Gather {
     GatherId id = 0;
     GatherRequest request;
+    Duration start_time{};
     Duration budget{};  // From the start to `request.node_deadline`.
-    Duration probe_timeout{};
-    RangeSet pending;       // Targets that the handler has not received.
-    RangeSet failed;        // Targets whose own failure an attempt has established.
-    RangeSet disconnected;  // As in PartialResult.
-    RangeSet unconfirmed;   // Disconnected targets that wait for a link of the front end.
-    bool has_cut_off_node = false;
-    RangeSet dialed;    // Targets that the front end has tried to reach by itself.
-    RangeSet deferred;  // Targets that the front end could not reach, without evidence that they have failed.
-    Duration retry_time{};              // For `deferred`; a value of `get_running_time`.
-    TimePoint straggler_time = kNever;  // From then on, the front end asks the last few nodes directly.
-    RoutePointer hedged_relay;          // That of the last hedge, until its outcome is known.
+    RangeSet pending;   // Targets that the handler has not received.
+    RangeSet refused;   // Targets that have refused an attempt's connection.
+    Stragglers stragglers;
     std::vector<Attempt> attempts;
+    RoutePointer hedged_relay;  // That of the last hedge, until its outcome is known.
+    // The rest is the front end's.
+    RangeSet dialed;        // Targets that it has tried to reach by itself.
+    RangeSet sample;        // Those that it has dialed in `confirm_failures`, and that have not responded.
+    RangeSet deferred;      // Targets that no attempt awaits, without evidence that they have failed.
+    Duration retry_time{};  // For `deferred`.
+    TimePoint last_hedge_time = kNever;  // See `hedge_last_targets`.
   };
 
-  bool is_usable(const Gather& gather, const Peer& peer) const;
+  static bool is_usable(const Gather& gather, const Peer& peer);
   void dispatch_to_children(Gather& gather, const Route& route, const RangeSet& targets);
   // No `route` argument may refer into `gather.attempts`, which these calls reallocate.
   void dispatch_to_peer(Gather& gather, const RoutePointer& route, const RangeSet& targets);
   // Returns false if this daemon has neither the links nor a proxy for it.
   bool bypass_relay(Gather& gather, const RoutePointer& route, const RangeSet& targets,
                     bool is_urgent = false);
-  bool reserve_front_end_links(const Gather& gather, const RoutePointer& route, const RangeSet& targets,
-                               bool is_urgent);
+  bool reserve_front_end_links(const RoutePointer& route, const RangeSet& targets, bool is_urgent);
+  bool is_host_lost(const Gather& gather, const RoutePointer& route);
   void send_request(Gather& gather, const RoutePointer& route, Peer& peer, const RangeSet& targets);
   void repeat_attempt(Gather& gather, size_t index, const RangeSet& targets);
   // Returns those of `targets` that are pending, and that no hedge of the attempt has or had.
@@ -124,40 +129,30 @@ class Router {
   // Returns those of the abandoned `targets` that cannot be tried again.
   RangeSet retry_abandoned_targets(Gather& gather, RangeSet targets);
   void retry_deferred_targets(Gather& gather);
+  // Returns those of `targets` on which a relay's evidence does not count yet.
+  RangeSet confirm_failures(Gather& gather, const RangeSet& targets);
   // Returns false when it has run out of links.
-  bool confirm_failures(Gather& gather, const Route& route, const RangeSet& targets);
-  bool has_attempt_failed(const Gather& gather, const Attempt& attempt, const Peer& peer) const;
-  void hedge_stragglers(Gather& gather);
-  Duration get_host_silence(const Gather& gather, const RoutePointer& route) const;
+  bool dial_sample(Gather& gather, const Route& route, const RangeSet& targets);
   void handle_reply(Peer& peer, Reply& reply);
   // Passes `result` to the handler, and gives up those of `candidates` that no attempt awaits.
   void deliver_result(Gather& gather, PartialResult result, const RangeSet& candidates);
-  void retry_failed_attempts();
-  // Returns whether the operation can wait no longer for the root of `route`, which is silent.
+  void retry_failed_attempts(Gather& gather);
+  void update_stragglers(Gather& gather);
+  void probe_awaited_peers(Gather& gather);
+  void hedge_relays(Gather& gather);
+  void hedge_last_targets(Gather& gather);
   bool may_be_in_transit(const Gather& gather, const Peer& peer, const Route& route, Duration silence) const;
+  // Returns whether the operation can wait no longer for the root of `route`, which sends nothing.
   bool is_overdue(const Gather& gather, const Route& route, Duration silence) const;
-  Duration get_silence_limit(const Peer& peer) const;
-  Duration get_probe_delay(const Gather& gather, const Peer& peer) const;
-  void probe_silent_peers(Gather& gather);
-  void hedge_silent_attempts(Gather& gather);
-  // Returns a clock that stops while this daemon's tick is overdue, so its own delays are no peer's silence.
-  Duration get_running_time(TimePoint now) const {
-    return running_time_ + (std::min(now, next_tick_) - last_tick_);
-  }
-  Duration get_tick_interval() const {
-    return std::min(timing_.hedge_delay, timing_.heartbeat_interval) / 10;
-  }
 
   Environment& environment_;
   Role role_;
   Timing timing_;
   ResultHandler on_result_;
+  StragglerHandler on_stragglers_;
   PeerTable peers_;
   HedgePolicy hedge_policy_;
   std::map<GatherId, Gather> gathers_;
-  Duration running_time_{};  // At `last_tick_`.
-  TimePoint last_tick_;
-  TimePoint next_tick_ = kNever;
   RangeSet cut_off_nodes_;
   RouterCounters counters_;
 };

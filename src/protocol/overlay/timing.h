@@ -15,7 +15,7 @@ struct Timing {
   Duration hedge_delay = std::chrono::milliseconds(250);
   // A parent sends a heartbeat to a child that has been silent for this long.
   Duration heartbeat_interval = std::chrono::seconds(1);
-  // A child that leaves a heartbeat unanswered for this long is suspect, and operations do not wait for it.
+  // A child that leaves a heartbeat unanswered for this long is hung. See LinkMonitor.
   Duration suspect_timeout = std::chrono::seconds(2);
   // A daemon that no parent has contacted for this long joins again.
   Duration rejoin_timeout = std::chrono::seconds(8);
@@ -33,17 +33,12 @@ struct Timing {
 
   // A relay with an operation pending sends a reply, if only an empty one, at least this often.
   Duration get_keepalive_interval() const { return hedge_delay / 5; }
-  // No peer counts as failed before it has left a probe unanswered for this long.
-  Duration get_min_probe_timeout() const { return suspect_timeout / 2; }
-  // A short operation does not await a peer that has already been silent for about its whole `timeout`.
-  Duration get_probe_timeout_floor(Duration timeout) const {
-    return std::min(std::max(timeout * 3 / 5, hedge_delay / 2), get_min_probe_timeout());
-  }
+  // While an operation waits, a parent checks its links at this interval.
+  Duration get_tick_interval() const { return std::min(hedge_delay, heartbeat_interval) / 10; }
+  // A host that has acknowledged nothing for this long is lost. With its detection, that takes about 1 s.
+  Duration get_host_timeout() const { return suspect_timeout * 7 / 16; }
   // The front end's own children try to join its successor this often, so it soon learns that it is one.
   Duration get_top_level_join_interval() const { return heartbeat_interval / 4; }
-  // A longer silence between a relay and its parent shows a lost heartbeat. It ends before a child is
-  // suspect.
-  Duration get_max_regular_silence() const { return heartbeat_interval * 3 / 2; }
 };
 
 }  // namespace tgfs

@@ -5,7 +5,8 @@
 #include <map>
 #include <span>
 
-#include "protocol/overlay/peer_table.h"
+#include "protocol/overlay/link_monitor.h"
+#include "protocol/overlay/messages.h"
 
 namespace tgfs {
 
@@ -25,7 +26,7 @@ class ExitSender final : public StateMachine {
 
   void handle_link_closed(LinkId link, const Error& error) override {
     // The daemon is gone unless the failure is this host's or the network's.
-    if (classify_link_error(error.code) != LinkFault::kNone) return;
+    if (classify_link_error(error.code) != LinkState::kRefused) return;
     daemons_by_link_.erase(link);
     deadline_ = std::max(deadline_, environment_.get_time() + kExitStallTimeout);
     send_exits();

@@ -3,7 +3,6 @@
 # (D5, D6). trigger=0 loses no packet.
 # user: root
 # packages: iproute2 nftables
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 loss_percent=20
@@ -42,5 +41,5 @@ END
 end_ms=$(($(get_time_ms) + 8000))
 while start_ms=$(get_time_ms); ((start_ms < end_ms)); do
   output=$(tgfs read jobs/job/@all/stack 2>&1) ||
-    check_known_issue fail_case "a read returned after $(($(get_time_ms) - start_ms)) ms of its 5 s timeout: $output"
+    fail_case "a read returned after $(($(get_time_ms) - start_ms)) ms of its 5 s timeout: $output"
 done

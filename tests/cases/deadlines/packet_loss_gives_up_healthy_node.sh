@@ -1,9 +1,7 @@
 #!/bin/bash
 # The network drops 15% of all packets, at random. A read with timeout=30s must be complete, or wait at least 4 s.
-# A node whose own retransmissions fail for 3 s still looks hung, because its host acknowledges the heartbeats.
 # user: root
 # packages: nftables
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 start_session --simulate 64 --fan-out 8 --ranks-per-node 2
@@ -12,5 +10,5 @@ nft "table ip firewall { chain inbound { type filter hook input priority 0
 for ((deadline = SECONDS + 12; SECONDS < deadline; )); do
   start_time_ms=$(get_time_ms)
   run_tgfs read jobs/sim/@all:filter=count:timeout=30s/status
-  (($(get_time_ms) - start_time_ms >= 4000)) || check_known_issue expect_output '^complete'
+  (($(get_time_ms) - start_time_ms >= 4000)) || expect_output '^complete'
 done

@@ -6,21 +6,87 @@ namespace {
 
 using ProbeTest = RaceTest;
 
-TEST_F(ProbeTest, FirstReadAfterANodeHangsEndsEarly) {
-  Group& group = open_group();
+TEST_F(ProbeTest, LateNodeIsAwaitedForMostOfTheTimeout) {
+  for (const auto& [timeout, pause] : {std::pair(1000ms, 700ms), {5s, 3900ms}, {30s, 9900ms}}) {
+    Group& group = open_group({.timeout = timeout});
+    pause_daemon(kNode0);
+    scheduler_.schedule_after(pause, [this] { resume_daemon(kNode0); });
+    EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15") << to_seconds(timeout);
+    scheduler_.run_for(10s);
+  }
+}
+
+TEST_F(ProbeTest, HungNodeDoesNotUseUpALongTimeout) {
+  Group& group = open_group({.timeout = 1h});
   pause_daemon(kNode0);
   const Operation& read = recorder_.read_group(group);
   EXPECT_EQ(get_outcomes(read), "ok=2-15 timed_out=0-1");
-  EXPECT_LT(get_latency(read), 1500ms);
+  EXPECT_LT(get_latency(read), 10500ms);
 }
 
-TEST_F(ProbeTest, FirstReadAfterANodeHangsWithItsRelayEndsEarly) {
-  Group& group = open_group();
+TEST_F(ProbeTest, StarvedNodeWithASlowMemberIsAwaited) {
+  Group& group = open_group({.timeout = 60s});
+  get_process(0).delay = 30s;
+  for (Duration time{}; time < 30s; time += 905ms) {
+    scheduler_.schedule_after(time + 1ms, [this] { pause_daemon(kNode0); });
+    scheduler_.schedule_after(time + 901ms, [this] { resume_daemon(kNode0); });
+  }
+  EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15");
+}
+
+TEST_F(ProbeTest, EarlyReadAfterANodeHangsEndsEarly) {
+  Group& group = open_group({.skips_stragglers = true});
+  pause_daemon(kNode0);
+  const Operation& read = recorder_.read_group(group);
+  EXPECT_EQ(get_outcomes(read), "ok=2-15 timed_out=0-1");
+  EXPECT_LT(get_latency(read), 650ms);
+  EXPECT_LT(get_latency(recorder_.read_group(group)), 30ms);
+}
+
+TEST_F(ProbeTest, EarlyReadAfterANodeHangsWithItsRelayEndsEarly) {
+  Group& group = open_group({.skips_stragglers = true});
   pause_daemon(kNode0);
   pause_daemon(kLeafRelay);
   const Operation& read = recorder_.read_group(group);
   EXPECT_EQ(get_outcomes(read), "ok=2-15 timed_out=0-1");
-  EXPECT_LT(get_latency(read), 1800ms);
+  EXPECT_LT(get_latency(read), 800ms);
+}
+
+TEST_F(ProbeTest, EarlyReadGivesUpNoNodeForAnotherClient) {
+  Group& early_group = open_group({.skips_stragglers = true});
+  Group& group = open_group();
+  pause_daemon(kNode0);
+  scheduler_.schedule_after(3s, [this] { resume_daemon(kNode0); });
+  EXPECT_EQ(get_outcomes(recorder_.read_group(early_group)), "ok=2-15 timed_out=0-1");
+  EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15");
+  EXPECT_EQ(get_outcomes(recorder_.read_group(early_group)), "ok=0-15");
+}
+
+TEST_F(ProbeTest, EarlyOpenFixesTheMembershipWithoutTheStraggler) {
+  network_.isolate_hosts({kNode0}, 500ms);
+  const Operation& open = recorder_.open_group({.skips_stragglers = true});
+  EXPECT_LT(get_latency(open), 250ms);
+  const Undecided undecided = cluster_.get_front_end().get_group_service().get_undecided(*open.group->handle);
+  EXPECT_EQ(undecided.missing_nodes.names, "sim0");
+  ASSERT_EQ(undecided.causes.size(), 1);
+  EXPECT_EQ(undecided.causes.front().error.code, EINPROGRESS);
+  scheduler_.run_for(1s);
+  EXPECT_EQ(get_outcomes(recorder_.write_group(*open.group)), "ok=2-15");
+  EXPECT_TRUE(get_process(0).writes.empty());
+}
+
+TEST_F(ProbeTest, EarlyReadAwaitsASlowMemberAndANodeThatOnlyItsRelayCannotReach) {
+  Group& group = open_group({.skips_stragglers = true});
+  get_process(15).delay = 2s;
+  network_.block_route(kLeafRelay, kNode0);
+  EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15");
+}
+
+TEST_F(ProbeTest, WriteAwaitsAStragglerDespiteTheOption) {
+  Group& group = open_group({.skips_stragglers = true});
+  pause_daemon(kNode0);
+  scheduler_.schedule_after(2s, [this] { resume_daemon(kNode0); });
+  EXPECT_EQ(get_outcomes(recorder_.write_group(group)), "ok=0-15");
 }
 
 TEST_F(ProbeTest, NodeWithASlowMemberIsAwaited) {

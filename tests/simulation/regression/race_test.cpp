@@ -314,7 +314,7 @@ TEST_F(RaceTest, RetriedWriteIsAnsweredFromTheLedger) {
 }
 
 TEST_F(RaceTest, ReturnedWriteNeverFollowsALaterWriteOfAnotherGroup) {
-  Group& first_group = open_group({.timeout = 100ms});
+  Group& first_group = open_group({.timeout = 40ms});
   Group& second_group = open_group();
   network_.block_route(kLeafRelay, kNode0);
   EXPECT_EQ(get_outcomes(recorder_.write_group(first_group)), "ok=2-15 unknown=0-1");

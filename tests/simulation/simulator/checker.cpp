@@ -304,6 +304,7 @@ bool Checker::has_time_to_complete(const Operation& operation) const {
 bool Checker::is_node_healthy(uint32_t node, const Operation& operation) const {
   const NodeFaults& faults = history_.node_faults[node];
   const Operation& open = history_.operations[operation.group->membership->operations.front()];
+  if (operation.group->spec.skips_stragglers && faults.straggling_until >= operation.issue_time) return false;
   return std::max(faults.impaired_until, history_.impaired_until) < operation.issue_time &&
          faults.last_crash_time < open.issue_time;
 }

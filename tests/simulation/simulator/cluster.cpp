@@ -99,6 +99,25 @@ Role Cluster::get_role(HostIndex host) const {
   return host < get_node_host(0) ? Role::kRelay : Role::kNode;
 }
 
+// The relays are numbered from the lowest level up.
+uint32_t Cluster::get_machine(HostIndex host) const {
+  uint64_t level_size = options_.model.node_count;
+  uint64_t index = host - get_node_host(0);
+  if (get_role(host) == Role::kRelay) {
+    for (index = host - 1; index >= (level_size = (level_size + options_.fan_out - 1) / options_.fan_out);)
+      index -= level_size;
+  }
+  return static_cast<uint32_t>(index * options_.machine_count / level_size);
+}
+
+std::set<HostIndex> Cluster::get_machine_hosts(const std::set<uint32_t>& machines) const {
+  std::set<HostIndex> hosts;
+  for (HostIndex host = 1; host < hosts_.size(); ++host) {
+    if (machines.contains(get_machine(host))) hosts.insert(host);
+  }
+  return hosts;
+}
+
 void Cluster::assign_preferred_parents() {
   Range level{get_node_host(0), hosts_.size()};
   for (uint64_t first_parent = 1; level.end - level.begin > options_.fan_out; first_parent = level.end) {
@@ -122,6 +141,7 @@ std::string Cluster::choose_join_relay(HostIndex host) {
 
 std::string Cluster::allocate_address(HostIndex host) {
   if (host == kFrontEndHost) return kFrontEndAddress;
+  if (options_.machine_count > 0) return fmt::format("machine{}:{}", get_machine(host), processes_.size());
   if (free_addresses_.empty() || scheduler_.draw_percent(50))
     return fmt::format("loopback:{}", processes_.size());
   std::swap(free_addresses_.back(), free_addresses_[scheduler_.draw_below(free_addresses_.size())]);

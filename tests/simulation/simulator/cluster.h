@@ -21,6 +21,9 @@ struct ClusterOptions {
   // Each daemon joins through its preferred parent, or else a random relay, if that has been started.
   bool has_relayed_joins = false;
   bool has_expected_nodes = true;
+  // If not 0, each of this many machines has a contiguous share of each level, and its own host address.
+  // Otherwise all daemons have one.
+  uint32_t machine_count = 0;
   Timing timing;
   LoadLimits load_limits;
 };
@@ -60,6 +63,7 @@ class Cluster {
   HostIndex get_node_host(uint32_t node) const { return 1 + options_.relay_count + node; }
   // Returns the parent of `host` in the front end's topology.
   HostIndex get_parent_host(HostIndex host);
+  std::set<HostIndex> get_machine_hosts(const std::set<uint32_t>& machines) const;
   Role get_role(HostIndex host) const;
   // Returns the latest incarnation.
   DaemonProcess& get_daemon(HostIndex host) { return *hosts_[host].process; }
@@ -82,6 +86,7 @@ class Cluster {
     DaemonProcess* process = nullptr;
   };
 
+  uint32_t get_machine(HostIndex host) const;
   void assign_preferred_parents();
   std::string choose_join_relay(HostIndex host);
   std::string allocate_address(HostIndex host);

@@ -127,9 +127,23 @@ void DaemonProcess::close_link(LinkId link) {
   }
 }
 
+void DaemonProcess::begin_response_wait(LinkId link) {
+  if (const auto found = links_.find(link); found != links_.end()) ++found->second.response_wait_count;
+}
+
+void DaemonProcess::end_response_wait(LinkId link) {
+  if (const auto found = links_.find(link); found != links_.end()) --found->second.response_wait_count;
+}
+
 bool DaemonProcess::is_host_silent(LinkId link) {
   const auto found = links_.find(link);
-  return found != links_.end() && network_.is_host_silent(found->second.socket);
+  return found != links_.end() && network_.get_host_silence(found->second.socket) >= 200ms;
+}
+
+Duration DaemonProcess::get_host_silence(LinkId link) {
+  const auto found = links_.find(link);
+  if (found == links_.end() || found->second.response_wait_count == 0) return {};
+  return network_.get_host_silence(found->second.socket);
 }
 
 void DaemonProcess::run_blocking(std::function<void()> work, std::function<void()> on_done) {

@@ -57,7 +57,10 @@ class DaemonProcess final : public Environment {
   void send_message(LinkId link, std::string_view message) override;
   void send_bulk_message(LinkId link, std::string_view message) override;
   void close_link(LinkId link) override;
+  void begin_response_wait(LinkId link) override;
+  void end_response_wait(LinkId link) override;
   bool is_host_silent(LinkId link) override;
+  Duration get_host_silence(LinkId link) override;
   void run_blocking(std::function<void()> work, std::function<void()> on_done) override;
   void request_exit(Status status) override;
 
@@ -65,6 +68,7 @@ class DaemonProcess final : public Environment {
   struct Link {
     Socket socket;
     bool is_announced = false;
+    uint32_t response_wait_count = 0;
   };
 
   void send_packet(LinkId link, Packet::Kind kind, std::string_view message);

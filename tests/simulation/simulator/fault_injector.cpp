@@ -11,6 +11,7 @@ FaultInjector::FaultInjector(Scheduler& scheduler, Cluster& cluster, History& hi
     offer_fault(percent, [this, role] { crash_daemon(draw_host(role)); });
     offer_fault(percent, [this, role] { pause_daemon(draw_host(role)); });
     offer_fault(percent, [this, role] { isolate_host(draw_host(role)); });
+    if (role != Role::kFrontEnd) offer_fault(percent, [this, role] { drop_packets(draw_host(role)); });
     offer_fault(percent, [this, role] { cluster_.get_daemon(draw_host(role)).reset_random_link(); });
   };
   if (cluster.get_options().relay_count > 0) {
@@ -81,8 +82,9 @@ void FaultInjector::pause_daemon(HostIndex host) {
   DaemonProcess& daemon = cluster_.get_daemon(host);
   if (!daemon.is_running()) return;
   const Duration duration = draw_fault_duration();
-  // A single pause of under a second is not a failure.
-  if (duration >= 1s || daemon.get_pause_count() > 0) record_impairment(host, duration);
+  // A single pause of under three seconds is not a failure.
+  if (duration >= 3s || daemon.get_pause_count() > 0) record_impairment(host, duration);
+  if (duration >= 400ms) record_straggler(host, duration);
   daemon.pause();
   scheduler_.schedule_after(duration, [&daemon] { daemon.resume(); });
 }
@@ -93,6 +95,15 @@ void FaultInjector::isolate_host(HostIndex host) {
   if ((directions & 1) != 0) block_route(host, kAnyHost, duration);
   if ((directions & 2) != 0) block_route(kAnyHost, host, duration);
   record_impairment(host, duration);
+}
+
+// A burst of packet loss. It ends up to 200 ms later for each connection, and is no failure.
+void FaultInjector::drop_packets(HostIndex host) {
+  if (scheduler_.get_time() < next_loss_time_) return;
+  const Duration duration = scheduler_.draw_duration(10ms, 500ms);
+  next_loss_time_ = scheduler_.get_time() + kRecoveryTime;
+  scheduler_.draw_percent(50) ? block_route(host, kAnyHost, duration) : block_route(kAnyHost, host, duration);
+  record_straggler(host, duration + 200ms);
 }
 
 // The daemon runs out of descriptors, or loses its route, and one of its links breaks.
@@ -250,6 +261,12 @@ void FaultInjector::block_route(HostIndex source, HostIndex destination, Duratio
   cluster_.get_network().block_route(source, destination);
   scheduler_.schedule_after(duration,
                             [=, this] { cluster_.get_network().unblock_route(source, destination); });
+}
+
+void FaultInjector::record_straggler(HostIndex host, Duration duration) {
+  if (cluster_.get_role(host) != Role::kNode) return record_impairment(host, duration);
+  TimePoint& end_time = history_.node_faults[host - cluster_.get_node_host(0)].straggling_until;
+  end_time = std::max(end_time, scheduler_.get_time() + duration + 200ms);
 }
 
 void FaultInjector::record_impairment(HostIndex host, Duration duration) {

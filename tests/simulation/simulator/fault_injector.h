@@ -24,6 +24,7 @@ class FaultInjector {
   void restart_daemon(HostIndex host);
   void pause_daemon(HostIndex host);
   void isolate_host(HostIndex host);
+  void drop_packets(HostIndex host);
   void fail_new_links(HostIndex host);
   void isolate_machine();
   void crash_half_of_relays();
@@ -43,6 +44,7 @@ class FaultInjector {
   void block_route(HostIndex source, HostIndex destination, Duration duration);
   // Returns whether the session record outlasts a loss of the session directory.
   bool draw_record_survival();
+  void record_straggler(HostIndex host, Duration duration);
   void record_impairment(HostIndex host, Duration duration);
 
   Scheduler& scheduler_;
@@ -51,6 +53,7 @@ class FaultInjector {
   std::vector<std::function<void()>> faults_;
   std::optional<Cluster::SessionDirectory> old_directory_;
   TimePoint relays_impaired_until_;
+  TimePoint next_loss_time_;
 };
 
 }  // namespace tgfs::simulation

@@ -22,6 +22,7 @@ struct GroupSpec {
   std::optional<uint64_t> max_bytes;
   bool is_read_at_open = false;
   uint64_t client_id = 0;
+  bool skips_stragglers = false;
 
   bool selects_rank(uint64_t rank) const { return rank >= ranks.begin && rank < ranks.end; }
 };
@@ -63,6 +64,7 @@ struct Operation {
 struct NodeFaults {
   TimePoint impaired_until;  // Includes the time to recover.
   TimePoint last_crash_time;
+  TimePoint straggling_until;  // The end of a fault that only `stragglers=skip` need not outlast.
 };
 
 struct History {

@@ -22,9 +22,11 @@ std::string describe_fields(const Message& message) {
                        format_range_list(request->targets), request->proxy_depth);
   }
   if (const auto* reply = std::get_if<Reply>(&message)) {
-    return fmt::format("{}.{} covered={} unreachable={} declined={}", reply->attempt.gather,
+    return fmt::format("{}.{} covered={} unreachable={} declined={} silent={} late={}", reply->attempt.gather,
                        reply->attempt.index, format_range_list(reply->result.covered),
-                       format_range_list(reply->result.unreachable), format_range_list(reply->declined));
+                       format_range_list(reply->result.unreachable), format_range_list(reply->declined),
+                       format_range_list(reply->stragglers.silent),
+                       format_range_list(reply->stragglers.late));
   }
   if (const auto* report = std::get_if<HealthReport>(&message)) {
     RangeSet faulty;

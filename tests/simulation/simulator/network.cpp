@@ -20,15 +20,14 @@ Socket Network::open_connection(DaemonProcess& process, const std::string& addre
     send_packet(socket, Packet::Kind::kRefusal);
   } else {
     socket.get_peer()->host = listener->second->get_host();
-    if (is_cut(socket)) socket->retransmission_time = scheduler_.get_time();
+    if (is_cut(socket)) socket->silence_start = scheduler_.get_time();
     send_packet(socket.get_peer(), Packet::Kind::kConnect);
   }
   return socket;
 }
 
 void Network::send_message(const Socket& sender, Packet::Kind kind, std::string_view message) {
-  sender->retransmission_time =
-      is_cut(sender) ? std::min(sender->retransmission_time, scheduler_.get_time() + 200ms) : kNever;
+  sender->silence_start = is_cut(sender) ? std::min(sender->silence_start, scheduler_.get_time()) : kNever;
   const bool is_lost = scheduler_.draw_percent(message_faults_.loss_percent);
   const bool is_duplicated = scheduler_.draw_percent(message_faults_.duplication_percent);
   const bool is_reordered = scheduler_.draw_percent(message_faults_.reordering_percent);
@@ -144,7 +143,7 @@ void Network::queue_packets(const Socket& receiver) {
         reserve_processor(receiver->host, is_handshake ? &HostLoad::handshake_time : &HostLoad::message_time);
     scheduler_.schedule_at(packet.arrival_time, [this, receiver] { deliver_packets(receiver); });
   }
-  receiver.get_peer()->retransmission_time = kNever;  // The kernel acknowledges at once.
+  receiver.get_peer()->silence_start = kNever;  // The kernel acknowledges at once.
 }
 
 TimePoint Network::reserve_processor(HostIndex host, Duration HostLoad::*work) {
@@ -166,9 +165,10 @@ void Network::deliver_packet(const Socket& receiver, const Packet& packet) {
   }
 }
 
-bool Network::is_host_silent(const Socket& socket) const {
+Duration Network::get_host_silence(const Socket& socket) const {
   const bool has_backlog = !socket->incoming.empty() || !socket.get_peer()->incoming.empty();
-  return socket->retransmission_time <= scheduler_.get_time() && (is_cut(socket) || has_backlog);
+  if (socket->silence_start == kNever || (!is_cut(socket) && !has_backlog)) return {};
+  return scheduler_.get_time() - socket->silence_start + 1ns;
 }
 
 bool Network::is_cut(const Socket& socket) const {

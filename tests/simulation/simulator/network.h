@@ -38,8 +38,8 @@ struct Connection {
         nullptr;  // Null before the connection is accepted, and after this end is closed.
     HostIndex host = 0;
     LinkId link = kNoLink;
-    TimePoint retransmission_time = kNever;  // Of the first packet that this end sent on a blocked route.
-    std::list<Packet> incoming;              // In flight or unread, in delivery order.
+    TimePoint silence_start = kNever;  // When this end first sent a packet on a blocked route.
+    std::list<Packet> incoming;        // In flight or unread, in delivery order.
   };
 
   std::string address;
@@ -98,8 +98,8 @@ class Network {
   void add_latency(HostIndex host, Duration latency) { added_latencies_[host] += latency; }
   void set_host_loads(std::vector<HostLoad> loads) { host_loads_ = std::move(loads); }
 
-  // As Environment::is_host_silent. Acknowledgments need the route in both directions.
-  bool is_host_silent(const Socket& socket) const;
+  // As Environment::get_host_silence. Acknowledgments need the route in both directions.
+  Duration get_host_silence(const Socket& socket) const;
 
   // Delivers the packets that have arrived for `process` while it was paused.
   void deliver_unread(const DaemonProcess& process);

@@ -102,6 +102,7 @@ GroupSpec RandomClient::draw_spec() {
   GroupSpec spec;
   spec.file = scheduler_.draw_one({"ctl", "ctl", "stack", "status"});
   spec.timeout = scheduler_.draw_one<Duration>({20ms, 400ms, 1s, 5s, 5s, 5s});
+  spec.skips_stragglers = scheduler_.draw_percent(25);
   if (spec.file == "status" && scheduler_.draw_percent(75)) spec.filter = "sum";
   if (spec.filter == "classes" && scheduler_.draw_percent(10))
     spec.max_bytes = scheduler_.draw_one({10, 100, 2500});

@@ -9,6 +9,7 @@ std::string format_relative_path(const GroupSpec& spec) {
       spec.ranks.end == UINT64_MAX ? "@all" : fmt::format("@{}-{}", spec.ranks.begin, spec.ranks.end - 1);
   text += fmt::format(":format=json:timeout={}ms:filter={}", spec.timeout / 1ms, spec.filter);
   if (spec.filter == "sum") text += ":field=weight";
+  if (spec.skips_stragglers) text += ":stragglers=skip";
   if (spec.max_bytes) text += fmt::format(":max_bytes={}", *spec.max_bytes);
   return text + "/" + spec.file;
 }

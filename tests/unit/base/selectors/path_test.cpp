@@ -55,6 +55,7 @@ TEST(PathTest, NamesTheCauseOfAnError) {
       {"@all:quorum=101%", "'101%'"},
       {"@all:quorum=nan%", "'nan%'"},
       {"@all:quorum=-1", "'-1'"},
+      {"@all:stragglers=1", "wait or skip"},
       {"@all:max_bytes=1e3", "max_bytes"},
       {"@all:offset=18446744073709551615", "offset"},
       {"@all:tail=1:offset=2", "conflicts"},

@@ -72,13 +72,13 @@ TEST(RosterTest, ReportedSuspicionOfANodeNeedsConfirmation) {
   const HealthReport report{.faults = {{node, Health::kSuspect, "no answer"}}};
   roster.apply_report(report);
   EXPECT_TRUE(roster.get_failed_daemons().empty());
-  EXPECT_EQ(roster.choose_health_check_targets(/*max_unmonitored_count=*/0), node);
+  EXPECT_EQ(roster.get_unconfirmed_faults(), node);
 
   roster.record_unreachable(node, roster.get_plan_number());
   roster.apply_report(report);
   EXPECT_EQ(roster.get_failed_daemons(), node);
 
-  roster.record_recovery(node, roster.get_plan_number());
+  roster.record_replies(node, roster.get_plan_number());
   roster.apply_report(report);
   EXPECT_TRUE(roster.get_failed_daemons().empty());
 }

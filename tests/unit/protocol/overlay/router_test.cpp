@@ -22,11 +22,8 @@ class RouterTest : public testing::Test {
     router_.handle_message(environment_.last_link, report);
     const TimePoint start_time = environment_.now;
     const TimePoint deadline = start_time + 6s;
-    router_.start_gather(1, {.route = route,
-                             .targets = route->nodes,
-                             .node_deadline = deadline,
-                             .min_probe_timeout = 1s,
-                             .is_fetch = is_fetch});
+    router_.start_gather(
+        1, {.route = route, .targets = route->nodes, .node_deadline = deadline, .is_fetch = is_fetch});
     while (router_.get_counters().hedge_count == 0 && environment_.now < deadline) {
       environment_.now += 1ms;
       router_.advance_time();
@@ -36,8 +33,12 @@ class RouterTest : public testing::Test {
 
   FakeEnvironment environment_;
   SessionState session_;
-  Router router_{environment_, Role::kFrontEnd, Timing{}, session_,
-                 [](GatherId, const PartialResult&, const RangeSet&, bool) {}};
+  Router router_{environment_,
+                 Role::kFrontEnd,
+                 Timing{},
+                 session_,
+                 [](GatherId, const PartialResult&, const RangeSet&, bool) {},
+                 [](GatherId, const Stragglers&) {}};
 };
 
 TEST_F(RouterTest, FetchIsHedgedAtOnceOnAnIdleLink) {
