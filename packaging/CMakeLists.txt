@@ -4,6 +4,8 @@ include(CMakePackageConfigHelpers)
 install(TARGETS tgfs tgfsd)
 set_target_properties(libtgfs PROPERTIES EXPORT_NAME client)
 install(TARGETS libtgfs EXPORT tgfs INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
+add_dependencies(libtgfs tgfs-crash)
+install(TARGETS tgfs-crash DESTINATION ${CMAKE_INSTALL_LIBDIR})
 # A filter plug-in needs only the header.
 add_library(filter_plugin INTERFACE)
 install(TARGETS filter_plugin EXPORT tgfs INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})

@@ -75,12 +75,16 @@ class InterfaceTimer:
         return elapsed_s
 
 
-def measure_interfaces(client: TimedClient, arguments: argparse.Namespace) -> Json:
-    """Open plus read through the mount, `cat`, `tgfs read`, `tgfs stacks`, C and Python, and of one rank."""
+def connect_library(client: TimedClient) -> tgfs.Session:
     library_directory = client.cluster.program.parents[1] / "lib"
     os.environ["TGFS_LIBRARY"] = str(library_directory / "libtgfs.so")
     client.cluster.environment["LD_LIBRARY_PATH"] = str(library_directory)
-    with tgfs.Session(client.cluster.session_directory) as library:
+    return tgfs.Session(client.cluster.session_directory)
+
+
+def measure_interfaces(client: TimedClient, arguments: argparse.Namespace) -> Json:
+    """Open plus read through the mount, `cat`, `tgfs read`, `tgfs stacks`, C and Python, and of one rank."""
+    with connect_library(client) as library:
         timer = InterfaceTimer(client, library, arguments.seed)
         interfaces: dict[str, Callable[[], float]] = {
             "mount": client.time_open_and_read,

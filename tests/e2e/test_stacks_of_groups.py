@@ -69,7 +69,7 @@ def test_watch_of_pids_ends_with_the_processes(session, sleepers):
         group = session.run("ls", "groups").stdout.strip()
         wait_until(lambda: session.run("read", f"groups/{group}/members").stdout, "its members")
         for process in sleepers:
-            process.kill()
+            process.terminate()
         assert watch.wait(60) == 0
 
 

@@ -109,8 +109,8 @@ Status ProcessController::apply_command(const Process& process, const WriteReque
   if (!stat) return forward_error(stat);
   if (stat->is_zombie()) return make_exited_error();  // The kernel accepts signals for a zombie.
   if (kind == Command::kResume || command->signal_number == SIGCONT) {
-    on_state_(process.get_key(), false);  // Before the next hit of a breakpoint.
-    return resume_process(process);
+    on_state_(process.get_key(), StopChange::kResuming);
+    return resume_process(process).map([&] { on_state_(process.get_key(), StopChange::kResumed); });
   }
   if (process.is_tgfs_daemon()) return make_daemon_error();
   if (kind == Command::kKill) return send_signal(process, SIGKILL);
@@ -131,7 +131,7 @@ Status ProcessController::apply_command(const Process& process, const WriteReque
     });
   event.kind = Event::kHold;
   return hold_process(process, **tracked, {.event = event, .path = format_path(process, rank)}).map([&] {
-    on_state_(process.get_key(), true);
+    on_state_(process.get_key(), StopChange::kStopped);
   });
 }
 
@@ -228,11 +228,12 @@ Status ProcessController::watch_lease(TrackedProcess& tracked) {
 }
 
 Result<TableResult> ProcessController::apply_request(const Process& process, TrackedProcess& tracked,
-                                                     const TableRequest& request) {
+                                                     TableRequest request) {
+  request.prepare_resume = [&] { on_state_(tracked.id.key, StopChange::kResuming); };
   Result<TableResult> result = apply_table_request(process, tracked.id.key, request);
   if (!result) return result;
   if (result->signal == StopSignal::kContinue) {
-    on_state_(tracked.id.key, false);
+    on_state_(tracked.id.key, StopChange::kResumed);
     log_event("resumed PID {} at the {} of its lease", process.get_pid(),
               request.event.kind == Event::kRelease ? "release" : "end");
   }
@@ -303,7 +304,7 @@ void ProcessController::poll_processes(const std::stop_token& stop_token) {
       next_poll_time_ = std::min(next_poll_time_, std::max(tracked->poll_time, min_time));
       has_lease |= tracked->has_lease;
     }
-    if (!has_lease) watchdog_.end_child();
+    if (!has_lease) watchdog_.dismiss_child();
     const TimePoint poll_time = next_poll_time_;
     poll_time_changed_.wait_until(lock, stop_token, poll_time, [&] { return next_poll_time_ < poll_time; });
   }

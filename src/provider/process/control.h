@@ -21,10 +21,10 @@ Status check_can_stop(const Process& process);
 class ProcessController {
  public:
   // Gets the key of each process that a command or an expiry stops or resumes.
-  using StateHandler = std::function<void(uint64_t key, bool is_stopped)>;
+  using StateHandler = std::function<void(uint64_t key, StopChange change)>;
 
   explicit ProcessController(
-      std::string node_name, StateHandler on_state = [](uint64_t, bool) {});
+      std::string node_name, StateHandler on_state = [](uint64_t, StopChange) {});
 
   // `rank` is null unless the process was found as that rank. Returns EINPROGRESS if SIGSTOP was sent but the
   // process has not stopped yet. Any other error means that the command had no effect.
@@ -56,8 +56,7 @@ class ProcessController {
   Result<TrackedPointer> track_process(ProcessId id);
   // These require `tracked.mutex`.
   Status hold_process(const Process& process, TrackedProcess& tracked, TableRequest request);
-  Result<TableResult> apply_request(const Process& process, TrackedProcess& tracked,
-                                    const TableRequest& request);
+  Result<TableResult> apply_request(const Process& process, TrackedProcess& tracked, TableRequest request);
   Status watch_lease(TrackedProcess& tracked);
   void poll_process(TrackedProcess& tracked);
 

@@ -48,6 +48,9 @@ enum class StopState : uint8_t {
   kDebugged,  // No thread runs, and a debugger decides when that ends.
 };
 
+// What a node server does to a process. kResuming precedes the signal, which the process may not outlive.
+enum class StopChange : uint8_t { kStopped, kResuming, kResumed };
+
 Result<StopState> read_stop_state(const Process& process);
 
 }  // namespace tgfs::process

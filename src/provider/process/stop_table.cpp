@@ -352,6 +352,7 @@ Result<TableResult> apply_table_request(const Process& process, uint64_t key, co
   }
   if (request.hit_thread_id != 0 && row.holders.size() == 1) row.thread_id = request.hit_thread_id;
   Status status;
+  if (result.signal == StopSignal::kContinue && request.prepare_resume) request.prepare_resume();
   if (result.signal == StopSignal::kContinue) status = resume_process(process, signals.process_signals);
   if (result.signal == StopSignal::kStopProcess) status = process.send_signal(SIGSTOP);
   if (status) status = file->save_row(row);

@@ -24,8 +24,9 @@ struct TableRequest {
   std::function<Result<StopState>(const Process&)> read_state = read_stop_state;
   std::string path;  // For kHold and kHit: the name of the process in the namespace, which `down` prints.
   TimePoint lock_deadline = Clock::now() + kRowLockTimeout;
-  bool is_dry_run = false;  // Takes no lock, and has no effect.
-  pid_t hit_thread_id = 0;  // For kHit.
+  bool is_dry_run = false;               // Takes no lock, and has no effect.
+  pid_t hit_thread_id = 0;               // For kHit.
+  std::function<void()> prepare_resume;  // If set, precedes a SIGCONT.
 };
 
 struct TableResult : StopTransition {

@@ -28,6 +28,10 @@ constexpr int kReservedDescriptorCount = 16;
     // A tracer, which shares the node server's descriptors, can outlive it.
     is_server_alive = (input.revents & POLLHUP) == 0 && getppid() == server_pid;
     for (ProcessId id; ::read(STDIN_FILENO, &id, sizeof id) == sizeof id;) {
+      if (id.key == 0) {
+        processes.clear();
+        continue;
+      }
       WatchedProcess& watched = processes[id.key];
       watched.id = id;
       watched.poll_time = watched.notification_time = Clock::now();
@@ -122,6 +126,12 @@ Status LeaseWatchdog::watch_process(ProcessId id, const StopHolder& server) {
   }
   if (::write(pipe_.second.get(), &id, sizeof id) == sizeof id) return {};
   return make_system_error(fmt::format("cannot notify the lease watchdog, PID {}", pid_));
+}
+
+void LeaseWatchdog::dismiss_child() {
+  const ProcessId no_process;
+  if (pid_ != 0 && ::write(pipe_.second.get(), &no_process, sizeof no_process) != sizeof no_process) return;
+  end_child();
 }
 
 void LeaseWatchdog::end_child() {

@@ -57,6 +57,8 @@ class LeaseWatchdog {
   Status watch_process(ProcessId id, const StopHolder& server);
   // The child first ends the leases that it watches.
   void end_child();
+  // Ends no lease: a breakpoint may have added one that the node server has yet to learn of.
+  void dismiss_child();
 
  private:
   pid_t pid_ = 0;

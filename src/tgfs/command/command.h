@@ -19,7 +19,15 @@
 
 namespace tgfs {
 
-enum class ExitStatus : int { kComplete = 0, kError = 1, kUsage = 2, kPartial = 3, kHung = 4, kStalled = 5 };
+enum class ExitStatus : int {
+  kComplete = 0,
+  kError = 1,
+  kUsage = 2,
+  kPartial = 3,
+  kHung = 4,
+  kStalled = 5,
+  kCrashed = 6
+};
 
 inline ExitStatus get_exit_status(bool is_complete) {
   return is_complete ? ExitStatus::kComplete : ExitStatus::kPartial;

@@ -119,6 +119,10 @@ std::string render_json(const Report& report) {
   const bool is_stalled = report.diagnosis && report.diagnosis->verdict == diagnosis::Verdict::kStalled;
   Json document = {{"version", is_stalled ? kStallReportVersion : kReportVersion}, {"job", report.job}};
   if (!report.session_id.empty()) document["session_id"] = report.session_id;
+  if (const auto& crash = report.crash) {
+    document["crash"] = {{"summary", crash->summary}, {"kind", crash->kind}, {"detail", crash->detail},
+                         {"member", crash->member},   {"host", crash->host}, {"frames", crash->frames}};
+  }
   if (report.diagnosis) document["diagnosis"] = describe_diagnosis(report);
   document.update(Json(report.accounting.document));
   document["stopped"] = report.rank_names.format_set(report.stopped_ranks);
@@ -153,7 +157,7 @@ std::string render_html(const Report& report) {
         {{"members", problem.members},
          {"cause", fmt::format("{} ({})", escape_control_characters(problem.message), problem.error_name)}});
   }
-  const Json data = {{"title", format_title(report)},
+  const Json data = {{"title", (report.crash ? report.crash->summary + ' ' : "") + format_title(report)},
                      {"problems", std::move(problems)},
                      {"stopped", report.rank_names.format_set(report.stopped_ranks)},
                      {"unstopped", report.rank_names.format_set(report.unstopped_ranks)},

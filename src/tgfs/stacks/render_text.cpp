@@ -44,6 +44,7 @@ class TextRenderer {
   TextRenderer(const Report& report, const TextStyle& style) : report_(report), style_(style) {}
 
   Chunks render() && {
+    if (report_.crash) append_crash(*report_.crash);
     if (report_.diagnosis) append_diagnosis(*report_.diagnosis);
     for (const std::string& line : format_header_lines(report_)) {
       append_line(apply_color(line, report_.is_complete() ? kBold : kBoldRed, style_));
@@ -98,6 +99,13 @@ class TextRenderer {
     if (!process) return;
     append_line(fmt::format("{}rank {} is PID {} on {}", indent, process->rank, process->pid,
                             escape_control_characters(process->host)));
+  }
+
+  void append_crash(const Crash& crash) {
+    append_line(apply_color(escape_control_characters(crash.summary), kBoldRed, style_));
+    for (const std::string& frame : crash.frames)
+      append_line("    " + format_frame(escape_control_characters(frame)));
+    append_line("");
   }
 
   void append_diagnosis(const JobDiagnosis& diagnosis) {

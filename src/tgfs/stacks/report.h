@@ -40,6 +40,16 @@ struct JobDiagnosis : diagnosis::Diagnosis {
   }
 };
 
+// The first failure of a job.
+struct Crash {
+  std::string summary;
+  std::string kind;  // As in `events`, as is `detail`.
+  std::string detail;
+  std::string member;
+  std::string host;
+  std::vector<std::string> frames;  // Outermost first. Empty if they are unknown.
+};
+
 struct Report {
   std::string job;
   std::string session_id;  // Empty if it is unknown.
@@ -53,6 +63,7 @@ struct Report {
   RangeSet stopped_ranks;    // A signal or a debugger, not this tool, has stopped them.
   RangeSet unstopped_ranks;  // They were sampled with `--stop`, but not seen to be stopped.
   std::optional<JobDiagnosis> diagnosis;
+  std::optional<Crash> crash;
   RankNames rank_names;
 
   bool is_complete() const { return accounting.document.at("status") == "complete"; }

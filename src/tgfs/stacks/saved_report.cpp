@@ -80,6 +80,17 @@ JobDiagnosis parse_diagnosis(Report& report, const Json& document) {
   return result;
 }
 
+Crash parse_crash(const Json& document) {
+  Crash crash;
+  document.at("summary").get_to(crash.summary);
+  document.at("kind").get_to(crash.kind);
+  document.at("detail").get_to(crash.detail);
+  document.at("member").get_to(crash.member);
+  document.at("host").get_to(crash.host);
+  document.at("frames").get_to(crash.frames);
+  return crash;
+}
+
 Report parse_saved_report(Json document) {
   Report report;
   document.at("job").get_to(report.job);
@@ -101,10 +112,11 @@ Report parse_saved_report(Json document) {
   report.unmoved_ranks = parse_ranks(report, document.at("samples").value("unmoved", ""));
   report.stopped_ranks = parse_ranks(report, document.value("stopped", ""));
   report.unstopped_ranks = parse_ranks(report, document.value("unstopped", ""));
+  if (document.contains("crash")) report.crash = parse_crash(document.at("crash"));
   if (document.contains("diagnosis")) report.diagnosis = parse_diagnosis(report, document.at("diagnosis"));
 
-  for (const char* key :
-       {"version", "job", "session_id", "diagnosis", "stopped", "unstopped", "samples", "classes", "tree"})
+  for (const char* key : {"version", "job", "session_id", "crash", "diagnosis", "stopped", "unstopped",
+                          "samples", "classes", "tree"})
     document.erase(key);
   if (!document.at("status").is_string()) throw std::runtime_error("status is not a string");
   report.accounting = tools::make_report(std::move(document));

@@ -1,4 +1,4 @@
-// The commands that examine a job: `tgfs stacks`, `diagnose` and `watch`.
+// The commands that examine a job: `tgfs stacks`, `diagnose`, `watch` and `events`.
 #pragma once
 
 #include "tgfs/command/command.h"
@@ -8,5 +8,6 @@ namespace tgfs {
 void add_stacks_command(CommandLine& command_line);
 void add_diagnose_command(CommandLine& command_line);
 void add_watch_command(CommandLine& command_line);
+void add_events_command(CommandLine& command_line);
 
 }  // namespace tgfs

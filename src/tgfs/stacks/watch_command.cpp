@@ -1,10 +1,10 @@
-// `tgfs watch`, which waits beside a job and reports its stalls and its hang.
+// `tgfs watch`, which waits beside a job and reports its stalls, its hang and its crash.
 #include <csignal>
-#include <thread>
 
 #include "base/common/file_descriptor.h"
 #include "base/common/parsing.h"
 #include "runtime/session/private_file.h"
+#include "tgfs/stacks/crash_monitor.h"
 #include "tgfs/stacks/group_selection.h"
 #include "tgfs/stacks/job_monitor.h"
 #include "tgfs/stacks/render.h"
@@ -17,11 +17,14 @@ namespace tgfs::stacks {
 namespace {
 
 constexpr std::string_view kScriptName = "the batch script";
+// A crash is seen only in a job that has been found.
+constexpr Duration kJobSearchInterval = std::chrono::seconds(1);
 
 struct WatchOptions : Options {
   Duration stall_timeout = std::chrono::minutes(10);
   std::string exit_verdict = "hung";
   std::string output_path = "tgfs-report.json";
+  CrashOptions crash;
 };
 
 // Performs the I/O for the decisions of StallTracker and EndDetector.
@@ -35,23 +38,51 @@ class Watcher {
         target_(session, session_directory, options) {}
 
   Result<ExitStatus> run() {
-    for (;; std::this_thread::sleep_until(tracker_.get_next_round_time(Clock::now()))) {
+    for (;; wait_for_round()) {
+      if (const auto status = handle_crash()) return *status;
       const auto listing = target_.list_jobs();
       if (!listing) return forward_error(listing);
       update_monitors(*listing);
       const Result<bool> may_have_ranks = sample_jobs();
       if (!may_have_ranks) return forward_error(may_have_ranks);
+      if (const auto status = handle_crash()) return *status;
       if (const auto status = handle_event(tracker_.take_event(Clock::now()))) return *status;
-      if (std::ranges::any_of(monitors_, [](const auto& entry) { return entry.second.has_response(); })) {
+      if (has_live_job()) {
         record_presence();
         continue;
       }
       const Result<bool> has_ended = check_end(*may_have_ranks || !listing->is_complete);
-      if (!has_ended || *has_ended) return has_ended.map([](bool) { return ExitStatus::kComplete; });
+      if (!has_ended) return forward_error(has_ended);
+      if (!*has_ended) continue;
+      const bool has_failed = crashes_.has_last_job_failed();
+      return handle_crash().value_or(has_failed ? ExitStatus::kCrashed : ExitStatus::kComplete);
     }
   }
 
  private:
+  // Returns early if a job has started, crashed or ended.
+  void wait_for_round() {
+    const TimePoint round_time = tracker_.get_next_round_time(Clock::now());
+    const bool is_searching = !has_live_job() || (options_.crash.holds_crashes && target_.has_all_steps());
+    while (!crashes_.wait_until(is_searching ? std::min(round_time, Clock::now() + kJobSearchInterval)
+                                             : round_time) &&
+           Clock::now() < round_time) {
+      const auto listing = target_.list_jobs();
+      if (!listing || !std::ranges::includes(listed_jobs_, listing->jobs)) return;
+    }
+  }
+
+  bool has_live_job() const {
+    return std::ranges::any_of(monitors_, [](const auto& entry) { return entry.second.has_response(); });
+  }
+
+  std::optional<ExitStatus> handle_crash() {
+    std::optional<Report> report = crashes_.take_report();
+    if (!report) return std::nullopt;
+    save_report(*report);
+    return ExitStatus::kCrashed;
+  }
+
   // A step that only awaits a signal may be a placeholder that the batch script will end.
   static bool is_placeholder(const JobMonitor& monitor) {
     return monitor.has_response() && monitor.get_diagnosis().awaits_only_signals;
@@ -74,6 +105,7 @@ class Watcher {
   }
 
   void update_monitors(WatchTarget::Listing listing) {
+    listed_jobs_ = listing.jobs;
     if (needs_script(listing)) listing.jobs.emplace(kScriptName);
     for (auto entry = monitors_.begin(); entry != monitors_.end();) {
       // A job whose nodes do not answer is not listed.
@@ -90,6 +122,7 @@ class Watcher {
     for (const std::string& job : listing.jobs) {
       options.job = job;
       monitors_.try_emplace(job, session_, job == kScriptName ? *script_options_ : options);
+      if (listed_jobs_.contains(job)) crashes_.add_job(session_, options);
     }
     tracker_.set_jobs(Clock::now(), listing.jobs);
   }
@@ -158,11 +191,15 @@ class Watcher {
                                           report.error().message));
     }
     report->diagnosis = diagnosis;
-    report->session_id = read_session_id(session_directory_);
     complete_report(session_, options, *file, *report);
-    const Status saved = write_output_file(options_.output_path, render_json(*report));
+    save_report(*report);
+  }
+
+  void save_report(Report& report) {
+    report.session_id = read_session_id(session_directory_);
+    const Status saved = write_output_file(options_.output_path, render_json(report));
     print_diagnostic(saved ? "saved the report in " + options_.output_path : saved.error().message);
-    const std::string content = join_chunks(render_text(*report, {}));
+    const std::string content = join_chunks(render_text(report, {}));
     std::string_view text = content;
     // Text after the JSON would make the report unreadable.
     if (is_file_of_descriptor(options_.output_path, STDOUT_FILENO)) {
@@ -209,6 +246,8 @@ class Watcher {
   WatchTarget target_;
   StallTracker tracker_{options_.stall_timeout};
   EndDetector end_detector_{options_.stall_timeout};
+  CrashMonitor crashes_{session_directory_, options_.crash};
+  std::set<std::string> listed_jobs_;  // In the last round.
   std::map<std::string, JobMonitor> monitors_;
   std::optional<JobMonitor> last_monitor_;  // Of the job that has disappeared last.
   std::optional<Options> script_options_;
@@ -238,7 +277,9 @@ void tgfs::add_watch_command(CommandLine& command_line) {
   const auto options = std::make_shared<stacks::WatchOptions>();
   options->shows_lines = true;
   CLI::App& command = command_line.add_command(
-      "watch", "Reports each stall of a job. Exits when the job ends, or with status 4 if it is hung.",
+      "watch",
+      "Reports each stall of a job. Exits when the job ends, with status 4 if it is hung, or 6 if it has "
+      "failed.",
       [options](const CommandContext& context) { return stacks::run_watch(context, *options); });
   command.add_option("JOB", options->job,
                      "A job's name, or a Slurm job's ID for all its steps. Default: the current Slurm job, "
@@ -251,6 +292,12 @@ void tgfs::add_watch_command(CommandLine& command_line) {
       ->type_name("VERDICT")
       ->capture_default_str()
       ->check(CLI::IsMember({"hung", "stalled"}).description(""));
+  CLI::Option* crash = command.add_flag("--crash", options->crash.holds_crashes,
+                                        "Holds a rank that faults or aborts, saves the stacks of the job at "
+                                        "that moment, and exits with status 6.");
+  add_duration_option(command, "--hold", options->crash.hold_duration,
+                      "Keeps that rank held for this long after the report, for `tgfs read` or a debugger.")
+      ->needs(crash);
   add_text_option(command, "-o,--output", "FILE", options->output_path,
                   "The report (default: tgfs-report.json).");
   add_timeout_option(command, options->timeout);

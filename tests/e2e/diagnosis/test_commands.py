@@ -237,9 +237,11 @@ def wait_for_first_sample(session):
 @run_in_pid_namespace
 def test_watch_ends_with_the_job(session, tmp_path):
     session.start(mount=False)
-    with run_python("import time; print(flush=True); time.sleep(600)"):
+    with run_python("import time; print(flush=True); time.sleep(600)") as rank:
         watch = start_watch(session, tmp_path / "report.json")
         wait_for_first_sample(session)
+        rank.terminate()
+        rank.wait()
     assert watch.communicate()[0] == ""
     assert (watch.returncode, list(tmp_path.iterdir())) == (0, [])
 

@@ -170,9 +170,12 @@ def test_release_keeps_another_programs_stop(job):
 
 @run_in_pid_namespace
 def test_crash_location_holds_faults_and_aborts_once(job):
-    job.write_command("break @crash")
-    run_line(job.ranks[0], "raise")
     run_line(job.ranks[0], "handle")
+    with pytest.raises(tgfs.WriteError) as partial:
+        job.write_command("break @crash")
+    assert partial.value.report.members.unknown == {1}
+    assert "handler of SIGSEGV" in partial.value.report.errors[0].message
+    run_line(job.ranks[0], "raise")
     send_line(job.ranks[0], "fault")
     send_line(job.ranks[1], "abort")
     job.expect_events("0: crash SIGSEGV", "1: crash SIGABRT")

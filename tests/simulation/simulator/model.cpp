@@ -12,6 +12,8 @@ const std::vector<DirectoryEntry> kProcessFiles = {{"ctl", kWritableFileAttribut
                                                    {"stack", kReadOnlyFileAttributes},
                                                    {"status", kReadOnlyFileAttributes}};
 
+const DirectoryEntry kEventsFile{"events", kReadOnlyFileAttributes};
+
 }  // namespace
 
 // A process's directory or one of its files. Reading `ctl` gives the stack, so one group can do both.
@@ -27,9 +29,15 @@ class Model::ProcessEntry final : public Entry {
   Attributes get_attributes() const override { return file_ ? file_->attributes : kDirectoryAttributes; }
   uint64_t get_ordering_key() const override { return process_.id + 1; }
   Duration get_delay() const override { return process_.delay; }
+  EventQueue* get_event_queue() override { return events_.get(); }
 
   Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override {
     if (file_) return Entry::find_child(name, blocking);
+    if (name == kEventsFile.name) {
+      const auto entry = std::make_shared<ProcessEntry>(model_, process_, &kEventsFile);
+      process_.event_queues.push_back(entry->events_ = std::make_shared<EventQueue>(nullptr));
+      return entry;
+    }
     const auto file = std::ranges::find(kProcessFiles, name, &DirectoryEntry::name);
     if (file == kProcessFiles.end()) return make_not_found_error(name);
     return std::make_shared<ProcessEntry>(model_, process_, &*file);
@@ -76,6 +84,7 @@ class Model::ProcessEntry final : public Entry {
   Model& model_;
   ModelProcess& process_;
   const DirectoryEntry* file_;
+  std::shared_ptr<EventQueue> events_;
 };
 
 class Model::JobDirectory final : public Directory {
@@ -169,6 +178,9 @@ void Model::write_mark(ModelProcess& process, OperationIndex operation) {
     if (nodes_[process.node].crash_count != crash_count) return;
     scheduler_.print_trace("rank {} on sim{} applies write {}", process.rank, process.node, operation);
     on_write(process, operation);
+    for (const auto& weak_queue : process.event_queues) {
+      if (const auto queue = weak_queue.lock()) queue->add_event({fmt::format("mark {}", operation)});
+    }
     process.writes.emplace(operation, scheduler_.take_step());
   };
   if (process.stuck_until <= scheduler_.get_time()) return apply_write();

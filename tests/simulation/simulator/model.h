@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "provider/entry/entry.h"
+#include "provider/entry/event_queue.h"
 #include "simulator/scheduler.h"
 #include "simulator/symbol_model.h"
 
@@ -32,6 +33,7 @@ struct ModelProcess {
   TimePoint slow_until;   // The end of the last call that `delay` or `stuck_until` can have delayed.
   std::map<OperationIndex, Step> writes;
   std::vector<ProcessRead> reads;
+  std::vector<std::weak_ptr<EventQueue>> event_queues;  // Each write is the event `mark ID`.
 
   // The `weight` field of `status`. Different multisets of processes have different sums in practice.
   int64_t get_weight() const;

@@ -36,6 +36,16 @@ Result<uint64_t> read_first_argument(const Process& process, pid_t thread_id, Mo
   return value ? Result<uint64_t>(*value) : make_error(ENODATA, "the thread's registers are unknown");
 }
 
+// Without a handler, the kernel ends the process before it runs another instruction.
+Status check_fault_handler(const Process& process) {
+  const auto status = read_thread_status(process, process.get_pid());
+  if (!status || (status->caught_signals & get_signal_bit(SIGSEGV)) != 0) return {};
+  return make_error(
+      EINPROGRESS,
+      "an abort will be held, but a fault only once the program has a handler of SIGSEGV that calls "
+      "abort or raise; start Python with PYTHONFAULTHANDLER=1, and others with LD_PRELOAD=libtgfs-crash.so");
+}
+
 }  // namespace
 
 Status BreakpointManager::set_breakpoint(const Process& process, Breakpoint breakpoint, std::string path,
@@ -48,7 +58,10 @@ Status BreakpointManager::set_breakpoint(const Process& process, Breakpoint brea
   breakpoint.addresses = std::move(*addresses);
   // Before the first hit.
   events_.set_has_breakpoints(process.get_key(), true);
-  return send_request(process, std::move(breakpoint), std::move(path));
+  const bool is_crash = breakpoint.location == kCrashLocation;
+  return send_request(process, std::move(breakpoint), std::move(path)).and_then([&] {
+    return is_crash ? check_fault_handler(process) : Status();
+  });
 }
 
 Status BreakpointManager::clear_breakpoints(const Process& process, std::string_view location,

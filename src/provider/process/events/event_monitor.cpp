@@ -5,8 +5,6 @@
 #include <sys/ioctl.h>
 #include <sys/syscall.h>
 
-#include "provider/process/stop_state.h"
-
 namespace tgfs::process {
 namespace {
 
@@ -95,18 +93,34 @@ Result<EventMonitor::MonitoredPointer> EventMonitor::add_process(const ProcessPo
   return make_error(EAGAIN, "cannot start the thread that observes events: {}", error.what());
 }
 
-void EventMonitor::publish_state(uint64_t key, bool is_stopped) {
+void EventMonitor::publish_state(uint64_t key, StopChange change) {
   const std::lock_guard lock(mutex_);
   const auto position = processes_.find(key);
-  if (position == processes_.end() || position->second->publisher.is_stopped() == is_stopped) return;
-  EventPublisher& publisher = position->second->publisher;
-  is_stopped ? publisher.publish_stop() : publisher.publish_continuation();
-  record_change(*position->second);
+  if (position == processes_.end()) return;
+  MonitoredProcess& monitored = *position->second;
+  if (change == StopChange::kResuming) {
+    monitored.is_resuming = true;
+    return;
+  }
+  finish_resume(monitored);
+  if (change == StopChange::kStopped && !monitored.publisher.is_stopped()) monitored.publisher.publish_stop();
+  record_change(monitored);
+}
+
+void EventMonitor::finish_resume(MonitoredProcess& monitored) {
+  if (std::exchange(monitored.is_resuming, false)) monitored.publisher.publish_continuation();
+}
+
+void EventMonitor::publish_exit(MonitoredProcess& monitored, int wait_status) {
+  finish_resume(monitored);
+  monitored.publisher.publish_exit(wait_status);
+  record_change(monitored);
 }
 
 void EventMonitor::publish_hit(const ProcessPointer& process, std::string text) {
   const std::lock_guard lock(mutex_);
   std::ignore = add_process(process).map([&](const MonitoredPointer& monitored) {
+    finish_resume(*monitored);
     monitored->publisher.publish_stop(std::move(text));
     monitored->is_at_breakpoint = true;
     record_change(*monitored);
@@ -144,10 +158,7 @@ void EventMonitor::observe_process(MonitoredProcess& monitored, bool is_first_ob
   const auto is_stopped = read_is_stopped(*monitored.process, was_stopped);
   const int wait_status = is_stopped ? 0 : read_wait_status(*monitored.process, monitored.pidfd);
   lock.lock();
-  if (!is_stopped) {
-    publisher.publish_exit(wait_status);
-    return record_change(monitored);
-  }
+  if (!is_stopped) return publish_exit(monitored, wait_status);
   if (monitored.change_count != change_count || is_stopped->value_or(was_stopped) == was_stopped) {
     monitored.stopped_poll_count = 0;
     return;
@@ -187,8 +198,7 @@ void EventMonitor::poll_processes(const std::stop_token& stop_token) {
       if (descriptors[index].revents == 0) continue;
       const int wait_status = read_wait_status(*processes[index]->process, processes[index]->pidfd);
       const std::lock_guard lock(mutex_);
-      processes[index]->publisher.publish_exit(wait_status);
-      record_change(*processes[index]);
+      publish_exit(*processes[index], wait_status);
     }
     if (poll_time != kNever && Clock::now() < poll_time) continue;
     for (const MonitoredPointer& monitored : processes)

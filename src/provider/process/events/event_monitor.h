@@ -7,7 +7,7 @@
 
 #include "base/common/event_count.h"
 #include "provider/entry/event_publisher.h"
-#include "provider/process/process.h"
+#include "provider/process/stop_state.h"
 
 namespace tgfs::process {
 
@@ -20,7 +20,7 @@ class EventMonitor {
   // May block.
   Result<std::shared_ptr<EventQueue>> create_queue(const ProcessPointer& process);
   // For a stop or a continuation that this node server has caused.
-  void publish_state(uint64_t key, bool is_stopped);
+  void publish_state(uint64_t key, StopChange change);
   // `text` is also the first event of a queue that is created during this stop.
   void publish_hit(const ProcessPointer& process, std::string text);
   void publish_notice(uint64_t key, std::string text);
@@ -36,13 +36,16 @@ class EventMonitor {
     uint64_t change_count = 0;  // An observation that overlaps a change is outdated.
     int stopped_poll_count = 0;
     bool is_at_breakpoint = false;
+    bool is_resuming = false;  // The next event follows a continuation.
   };
   using MonitoredPointer = std::shared_ptr<MonitoredProcess>;
 
   // Requires `mutex_`.
   Result<MonitoredPointer> add_process(const ProcessPointer& process);
   void observe_process(MonitoredProcess& monitored, bool is_first_observation);
-  // Requires `mutex_`.
+  // These require `mutex_`.
+  static void finish_resume(MonitoredProcess& monitored);
+  void publish_exit(MonitoredProcess& monitored, int wait_status);
   void record_change(MonitoredProcess& monitored);
   void poll_processes(const std::stop_token& stop_token);
 

@@ -1,0 +1,260 @@
+#include "tgfs/stacks/crash_monitor.h"
+
+#include <set>
+#include <thread>
+
+#include "base/common/control_command.h"
+#include "tgfs/command/command.h"
+#include "tgfs/stacks/crash_report.h"
+#include "tgfs/stacks/job_observer.h"
+#include "tgfs/stacks/sampling.h"
+
+namespace tgfs::stacks {
+
+struct CrashMonitor::SharedState {
+  const std::string session_directory;
+  const CrashOptions options;
+  const std::string lease_name =
+      fmt::format("watch-{}-{}", getpid(), Clock::now().time_since_epoch().count());
+
+  std::mutex mutex;  // Guards the members below.
+  std::condition_variable changed;
+  std::map<std::string, Options> jobs;
+  int busy_thread_count = 0;  // Those that are not waiting for events.
+  bool is_closed = false;
+  bool has_news = false;
+  bool has_last_job_failed = false;
+  bool is_reporting = false;
+  std::optional<Report> report;
+};
+
+namespace {
+
+using namespace std::chrono_literals;
+
+// A rank stays held this long if the watch is killed.
+constexpr std::string_view kHoldDuration = "60s";
+// Of the search for new ranks and libraries, and of the sample that is kept for a rank that cannot be held.
+constexpr Duration kRefreshInterval = 10s;
+// Ranks start, and load their libraries, within about this time of the first.
+constexpr Duration kStartDuration = 10s;
+constexpr Duration kMaxStartWait = 3s;
+constexpr Duration kStartPollInterval = 100ms;
+constexpr Duration kMaxExitDelay = 3s;
+// The errors of `break` that last.
+constexpr std::array<std::string_view, 5> kRefusals{"EACCES", "EOPNOTSUPP", "ENOSPC", "EMFILE", "EINVAL"};
+
+Result<tools::GroupReport> send_command(client::Session& session, const Options& options,
+                                        const std::string& command) {
+  auto file = session.open_file(options.format_selection(options.ranks) + ":format=json/ctl", O_RDWR);
+  return file.and_then(
+      [&](client::File& control) { return tools::write_and_parse_report(control, command); });
+}
+
+// A rank that is not held fails both commands.
+void end_holds(client::Session& session, const Options& options, const CrashMonitor::SharedState& state) {
+  std::ignore = send_command(session, options, fmt::format("clear {} {}", kCrashLocation, state.lease_name));
+  const Duration duration = state.options.hold_duration;
+  std::ignore = send_command(session, options,
+                             duration == Duration()
+                                 ? "release " + state.lease_name
+                                 : fmt::format("renew {} {}", format_duration(duration), state.lease_name));
+}
+
+uint64_t count_members(const std::string& set) {
+  uint64_t count = 0;
+  for (const NameRun& run : tools::parse_runs(set)) count += run.count;
+  return count;
+}
+
+// One run of one job.
+class JobEvents {
+ public:
+  JobEvents(CrashMonitor::SharedState& state, client::Session session, Options options)
+      : state_(state), session_(std::move(session)), options_(std::move(options)) {}
+
+  // Returns once all ranks have exited, or the job cannot be read. Returns whether it has failed, or nothing
+  // if it has neither failed nor succeeded.
+  std::optional<bool> run() {
+    // No event is read meanwhile, but none is lost.
+    while (!refresh_ranks(/*drains_events=*/false) && Clock::now() < start_time_ + kMaxStartWait)
+      std::this_thread::sleep_for(kStartPollInterval);
+    for (TimePoint refresh_time = Clock::now(); events_ && read_events(*events_);) {
+      if (has_reported_ || Clock::now() < refresh_time) continue;
+      refresh_ranks(/*drains_events=*/true);
+      refresh_time = Clock::now() + (Clock::now() < start_time_ + kStartDuration ? 1s : kRefreshInterval);
+    }
+    if (has_reported_) return true;
+    if (is_closed_ || exit_count_ == 0) return std::nullopt;
+    if (const auto& termination = tracker_.get_termination()) {
+      print_diagnostic(fmt::format("{}: rank {} {}", options_.job, termination->first_member,
+                                   describe_event(*termination)));
+    } else if (tracker_.has_unknown_status()) {
+      print_diagnostic(
+          fmt::format("{}: the exit status of some ranks is unknown, because their launcher "
+                      "took it first; Linux 6.15 keeps it",
+                      options_.job));
+    } else {
+      return false;
+    }
+    return std::nullopt;
+  }
+
+  bool has_seen_exit() const { return exit_count_ > 0; }
+
+ private:
+  // Returns whether no rank is missing.
+  bool refresh_ranks(bool drains_events) {
+    auto list = open_rank_list(session_, options_);
+    const auto ranks = list.and_then(tools::read_report);
+    if (!ranks) return ranks.error().code == ENOENT;
+    const uint64_t live_count = count_members(ranks->get_members("ok"));
+    if (live_count == 0) return true;
+    if (!events_ || live_count > member_count_ - exit_count_ || is_stale_) {
+      auto events = session_.open_file(options_.format_selection(options_.ranks) + ":format=json/events");
+      if (events && events_ && drains_events) read_events(*events_);
+      if (events) {
+        events_ = std::move(*events);
+        member_count_ = live_count;
+        exit_count_ = 0;
+        is_stale_ = false;
+      }
+    }
+    if (state_.options.holds_crashes && !has_reported_ && !is_closed_) prepare_crash();
+    return ranks->problems.empty();
+  }
+
+  void prepare_crash() {
+    const auto report = send_command(
+        session_, options_, fmt::format("break {} {} {}", kCrashLocation, kHoldDuration, state_.lease_name));
+    for (const tools::Problem& problem : report ? report->problems : std::vector<tools::Problem>()) {
+      // MPI_Init installs the handlers of signals.
+      const bool is_refusal =
+          std::ranges::count(kRefusals, problem.error_name) > 0 ||
+          (problem.error_name == "EINPROGRESS" && Clock::now() > start_time_ + kMaxStartWait);
+      if (is_refusal && refusals_.insert(problem.message).second) {
+        print_diagnostic(
+            fmt::format("{}: ranks {}: {}. A crash that is not held is reported with the last sample.",
+                        options_.job, problem.members, problem.message));
+      }
+    }
+    const TimePoint time = Clock::now();
+    auto file = open_stacks(session_, options_);
+    auto sample = file ? sample_job(session_, options_, *file) : forward_error(file);
+    // A sample of a job that is ending may lack the rank that has failed.
+    if (sample && (!last_sample_ || sample->sampled_ranks.size() >= member_count_ - exit_count_))
+      last_sample_ = {std::move(*sample), time};
+  }
+
+  // Returns whether more events may follow.
+  bool read_events(client::File& file) {
+    if (is_closed_) return false;
+    set_busy(false);
+    const auto result = tools::read_report(file);
+    set_busy(true);
+    if (is_closed_ || !result) return !is_closed_ && result.error().code == ETIMEDOUT;
+    member_count_ = result->get_member_count();
+    is_stale_ = std::ranges::count(result->problems, "ESTALE", &tools::Problem::error_name) > 0;
+    for (const nlohmann::json& item : result->document.at("result")) {
+      const RankEvent event{item.at("kind"), item.at("detail"), item.at("members"), item.at("first_member"),
+                            item.at("first_time")};
+      tracker_.add_event(event);
+      if (event.is_exit()) exit_count_ += count_members(event.members);
+    }
+    const std::optional<RankEvent> failure = tracker_.get_failure();
+    if (failure && !std::exchange(has_reported_, true)) report_failure(*failure, file);
+    // The exits of the other members cannot be seen.
+    return exit_count_ < count_members(result->get_members("ok")) || exit_count_ == 0;
+  }
+
+  void report_failure(const RankEvent& failure, client::File& events) {
+    const std::string host = events.find_nodes(failure.first_member).value_or("");
+    if (!state_.options.holds_crashes)
+      return print_diagnostic(fmt::format("{}: {}", options_.job, format_failure(failure, host)));
+    if (const std::lock_guard lock(state_.mutex); std::exchange(state_.is_reporting, true)) return;
+    Report report = build_crash_report(session_, options_, failure, host, std::move(last_sample_));
+    const std::lock_guard lock(state_.mutex);
+    state_.report = std::move(report);
+    state_.has_news = true;
+    state_.changed.notify_all();
+  }
+
+  void set_busy(bool is_busy) {
+    const std::lock_guard lock(state_.mutex);
+    state_.busy_thread_count += is_busy ? 1 : -1;
+    is_closed_ = state_.is_closed;
+    state_.changed.notify_all();
+  }
+
+  CrashMonitor::SharedState& state_;
+  client::Session session_;
+  const Options options_;
+  const TimePoint start_time_ = Clock::now();
+  std::optional<client::File> events_;
+  uint64_t member_count_ = 0;
+  uint64_t exit_count_ = 0;
+  bool is_stale_ = false;  // A node server has restarted since the open of `events_`.
+  FailureTracker tracker_;
+  std::optional<TimedSample> last_sample_;
+  std::set<std::string> refusals_;
+  bool has_reported_ = false;
+  bool is_closed_ = false;
+};
+
+void monitor_job(const std::shared_ptr<CrashMonitor::SharedState>& state, const Options& options) {
+  auto session = client::Session::connect(state->session_directory);
+  std::optional<JobEvents> events;
+  const std::optional<bool> has_failed =
+      session ? events.emplace(*state, std::move(*session), options).run() : std::nullopt;
+  const bool has_ended = events && events->has_seen_exit();
+  events.reset();
+  const std::lock_guard lock(state->mutex);
+  --state->busy_thread_count;
+  state->jobs.erase(options.job);
+  state->has_last_job_failed = has_failed.value_or(state->has_last_job_failed);
+  state->has_news |= has_ended;
+  state->changed.notify_all();
+}
+
+}  // namespace
+
+CrashMonitor::CrashMonitor(std::string session_directory, CrashOptions options)
+    : state_(new SharedState{std::move(session_directory), options}) {}
+
+CrashMonitor::~CrashMonitor() {
+  std::unique_lock lock(state_->mutex);
+  state_->is_closed = true;
+  state_->changed.wait(lock, [this] { return state_->busy_thread_count == 0; });
+  const auto jobs = state_->jobs;
+  lock.unlock();
+  for (const auto& [job, options] : jobs) {
+    if (state_->options.holds_crashes) end_holds(*session_, options, *state_);
+  }
+}
+
+void CrashMonitor::add_job(client::Session& session, const Options& options) {
+  session_ = &session;
+  const std::lock_guard lock(state_->mutex);
+  if (!state_->jobs.try_emplace(options.job, options).second) return;
+  ++state_->busy_thread_count;
+  std::thread(monitor_job, state_, options).detach();
+}
+
+bool CrashMonitor::wait_until(TimePoint time) {
+  std::unique_lock lock(state_->mutex);
+  return state_->changed.wait_until(lock, time, [this] { return std::exchange(state_->has_news, false); });
+}
+
+std::optional<Report> CrashMonitor::take_report() {
+  std::unique_lock lock(state_->mutex);
+  state_->changed.wait(lock, [this] { return !state_->is_reporting || state_->report; });
+  return state_->report;
+}
+
+bool CrashMonitor::has_last_job_failed() {
+  std::unique_lock lock(state_->mutex);
+  state_->changed.wait_for(lock, kMaxExitDelay, [this] { return state_->jobs.empty(); });
+  return state_->has_last_job_failed;
+}
+
+}  // namespace tgfs::stacks

@@ -1,0 +1,44 @@
+// Waits for the first failure of each job of `tgfs watch`, while the caller samples them for stalls.
+#pragma once
+
+#include <condition_variable>
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "tgfs/stacks/options.h"
+#include "tgfs/stacks/report.h"
+
+namespace tgfs::stacks {
+
+struct CrashOptions {
+  bool holds_crashes = false;  // `--crash`
+  Duration hold_duration{};    // After the report.
+};
+
+// Each job has a thread with its own connection, because a read of `events` blocks.
+class CrashMonitor {
+ public:
+  CrashMonitor(std::string session_directory, CrashOptions options);
+  CrashMonitor(const CrashMonitor&) = delete;
+  // Clears the breakpoints through `session` of `add_job`, and does not wait for a pending read.
+  ~CrashMonitor();
+
+  // Does nothing while `options.job` is being monitored. `session` outlives this object.
+  void add_job(client::Session& session, const Options& options);
+  // Returns true as soon as a job has ended or a report is ready, and false at `time`.
+  bool wait_until(TimePoint time);
+  // With `holds_crashes`, returns the report of the first failure once that is ready.
+  std::optional<Report> take_report();
+  // Waits until each job has been seen to end, or for a moment. Returns whether the job that ended last has
+  // failed.
+  bool has_last_job_failed();
+
+  struct SharedState;
+
+ private:
+  std::shared_ptr<SharedState> state_;
+  client::Session* session_ = nullptr;
+};
+
+}  // namespace tgfs::stacks

@@ -1,0 +1,126 @@
+// The cursor of `events`. Each write to a model process is an event of it.
+#include <nlohmann/json.hpp>
+
+#include "base/sets/name_set.h"
+#include "race_fixture.h"
+
+namespace tgfs::simulation {
+namespace {
+
+// Reads again as soon as it has a result.
+class EventReader {
+ public:
+  EventReader(Scheduler& scheduler, Cluster& cluster, std::string_view timeout)
+      : service_(cluster.get_front_end().get_group_service()) {
+    service_.open_group(
+        parse_path(fmt::format("jobs/sim/@all:format=json:timeout={}/events", timeout)).value(),
+        OpenMode::kRead, [this](const Result<GroupHandle>& handle) { handle_ = handle.value(); });
+    EXPECT_TRUE(scheduler.run_until([this] { return handle_ != 0; }, 1min));
+    read_result();
+  }
+  ~EventReader() { service_.close_group(handle_); }
+
+  std::map<uint32_t, std::vector<OperationIndex>> marks;  // By rank.
+  nlohmann::json last_result;
+  size_t result_count = 0;
+
+ private:
+  void read_result() {
+    service_.read_group(handle_, [this](const Result<Report>& report) {
+      if (!report) return;
+      ++result_count;
+      last_result = nlohmann::json::parse(join_chunks(report->content.render_chunks()));
+      for (const nlohmann::json& event : last_result.at("result")) {
+        for (const NameRun& run : NameSet::parse(event.at("members").get<std::string>()).value().get_runs()) {
+          for (uint32_t offset = 0; offset < run.count; ++offset)
+            marks[std::stoul(get_name(run, offset))].push_back(
+                std::stoul(event.at("detail").get<std::string>()));
+        }
+      }
+      read_result();
+    });
+  }
+
+  GroupService& service_;
+  GroupHandle handle_ = 0;
+};
+
+using EventTest = RaceTest;
+
+TEST_F(EventTest, WaitingCostsNoOperationAndAnEventTakesThreeCrossings) {
+  Group& control = open_group({.file = "ctl"});
+  const EventReader reader(scheduler_, cluster_, "1h");
+  scheduler_.run_for(5s);
+  const uint64_t operation_count = get_counter("operations");
+  scheduler_.run_for(10min);
+  EXPECT_EQ(get_counter("operations"), operation_count);
+  EXPECT_EQ(reader.result_count, 0);
+  recorder_.write_group(control);
+  EXPECT_TRUE(scheduler_.run_until([&] { return reader.marks.size() == 16; }, 20ms));
+}
+
+TEST_F(EventTest, QuietResultArrivesWithinTheTimeoutAndNamesAHungNode) {
+  const EventReader reader(scheduler_, cluster_, "5s");
+  ASSERT_TRUE(scheduler_.run_until([&] { return reader.result_count == 1; }, 5s));
+  EXPECT_EQ(reader.last_result.at("status"), "complete");
+  pause_daemon(kNode0);
+  ASSERT_TRUE(scheduler_.run_until([&] { return reader.result_count == 2; }, 5s));
+  EXPECT_EQ(reader.last_result.at("members").at("timed_out"), "0-1");
+  resume_daemon(kNode0);
+  EXPECT_TRUE(scheduler_.run_until([&] { return reader.last_result.at("status") == "complete"; }, 30s));
+}
+
+TEST_F(EventTest, RestartedNodeServerIsStale) {
+  const EventReader reader(scheduler_, cluster_, "1h");
+  scheduler_.run_for(1s);
+  restart_daemon(kNode0);
+  scheduler_.run_for(5s);
+  EXPECT_EQ(reader.last_result.at("members").at("failed"), "0-1");
+  EXPECT_EQ(reader.last_result.at("errors").at(0).at("error"), "ESTALE");
+}
+
+void inject_fault(Scheduler& scheduler, Cluster& cluster) {
+  const HostIndex host = 1 + scheduler.draw_below(cluster.get_host_count() - 1);
+  const Duration duration = scheduler.draw_duration(1ms, 6s);
+  if (cluster.get_role(host) == Role::kRelay && scheduler.draw_percent(60)) {
+    cluster.crash_daemon(host, scheduler.draw_percent(70));
+    scheduler.schedule_after(duration, [&cluster, host] { cluster.start_daemon(host); });
+  } else {
+    cluster.get_network().isolate_hosts({host}, duration);
+  }
+}
+
+TEST(EventFaultTest, EachEventArrivesOnceAndInOrder) {
+  for (uint64_t seed = 0; seed < 50 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Scheduler scheduler(seed, /*is_tracing=*/false);
+    Cluster cluster(scheduler, {.model = {.node_count = 8, .rank_count = 16}, .relay_count = 6});
+    Recorder recorder(scheduler, cluster);
+    recorder.get_history().impaired_until = kNever;
+    cluster.launch();
+    const Operation& open = recorder.open_group({.file = "ctl"});
+    ASSERT_TRUE(scheduler.run_until([&] { return open.has_returned(); }, 1min));
+    const EventReader reader(scheduler, cluster, scheduler.draw_one({"300ms", "5s", "1h"}));
+    std::map<uint32_t, std::vector<OperationIndex>> expected_marks;
+    cluster.get_model().on_write = [&](const ModelProcess& process, OperationIndex operation) {
+      expected_marks[process.rank].push_back(operation);
+    };
+    const uint32_t percent = scheduler.draw_one({0U, 5U});
+    cluster.get_network().set_message_faults({percent, percent, percent});
+    for (int index = 0; index < 20; ++index) {
+      recorder.write_group(*open.group);
+      // Often between the notice and the reply.
+      scheduler.run_for(scheduler.draw_duration(500us, 10ms));
+      if (scheduler.draw_percent(50)) inject_fault(scheduler, cluster);
+      scheduler.run_for(scheduler.draw_duration(1ms, 3s));
+    }
+    cluster.get_network().set_message_faults({});
+    scheduler.run_for(1min);
+    EXPECT_EQ(scheduler.get_violation().value_or(""), "");
+    EXPECT_EQ(reader.marks, expected_marks);
+    EXPECT_EQ(reader.last_result.at("status"), "complete");
+  }
+}
+
+}  // namespace
+}  // namespace tgfs::simulation

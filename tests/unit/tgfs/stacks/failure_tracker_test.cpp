@@ -1,0 +1,47 @@
+#include "tgfs/stacks/failure_tracker.h"
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+namespace tgfs::stacks {
+namespace {
+
+RankEvent make_event(std::string kind, std::string detail, double time) {
+  return {.kind = std::move(kind), .detail = std::move(detail), .first_time = time};
+}
+
+std::string describe_failure(const std::vector<RankEvent>& events) {
+  FailureTracker tracker;
+  for (const RankEvent& event : events) tracker.add_event(event);
+  const auto failure = tracker.get_failure();
+  return failure ? describe_event(*failure) : "none";
+}
+
+TEST(FailureTrackerTest, SuccessStopsAndUnknownStatusesAreNoFailures) {
+  EXPECT_EQ(describe_failure({make_event("exited", "0", 1), make_event("exited", "", 1),
+                              make_event("stopped", "", 1), make_event("breakpoint", "solve", 1)}),
+            "none");
+}
+
+TEST(FailureTrackerTest, EarliestFailureCountsInAnyOrderOfArrival) {
+  EXPECT_EQ(describe_failure({make_event("killed", "SIGKILL", 3), make_event("killed", "SIGTERM", 2),
+                              make_event("exited", "1", 1)}),
+            "exited with status 1");
+}
+
+TEST(FailureTrackerTest, KillAfterATerminationIsNoFailure) {
+  EXPECT_EQ(describe_failure({make_event("killed", "SIGTERM", 1), make_event("killed", "SIGKILL", 2)}),
+            "none");
+  EXPECT_EQ(describe_failure({make_event("exited", "143", 1), make_event("exited", "1", 2)}), "none");
+}
+
+TEST(FailureTrackerTest, FaultIsAFailureEvenIfItsHostsClockIsAhead) {
+  EXPECT_EQ(describe_failure({make_event("killed", "SIGTERM", 1), make_event("killed", "SIGSEGV", 2)}),
+            "was killed by SIGSEGV");
+  EXPECT_EQ(describe_failure({make_event("killed", "SIGTERM", 1), make_event("crash", "MPI_Abort", 2)}),
+            "called MPI_Abort");
+}
+
+}  // namespace
+}  // namespace tgfs::stacks
