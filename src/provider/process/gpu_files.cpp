@@ -14,7 +14,8 @@ constexpr uint16_t kDefaultRasPort = 28028;
 constexpr Duration kMaxHelperTime = std::chrono::minutes(5);
 // RAS gives up on a silent process 5 s after the timeout of the request.
 constexpr Duration kMaxRasTime = std::chrono::seconds(8);
-constexpr std::string_view kRasRequest = "timeout 1\nverbose status\n";
+constexpr timeval kHandshakeTimeout{.tv_usec = 250'000};
+constexpr int kMaxHandshakeCount = 6;
 
 // Leaves time for the rest of the read.
 TimePoint compute_deadline(TimePoint read_deadline, Duration max_time) {
@@ -75,27 +76,46 @@ Result<FileDescriptor> connect_to_listener(const std::string& host, uint16_t por
     return make_error(EINVAL, "invalid address {}: {}", host, gai_strerror(code));
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> address(result, freeaddrinfo);
   FileDescriptor socket(::socket(address->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  const timeval timeout{.tv_sec = 1};  // For a full backlog.
-  if (!socket || setsockopt(socket.get(), SOL_SOCKET, SO_SNDTIMEO, &timeout, sizeof timeout) != 0 ||
+  const auto set_timeout = [&](int option) {
+    return setsockopt(socket.get(), SOL_SOCKET, option, &kHandshakeTimeout, sizeof kHandshakeTimeout) == 0;
+  };
+  if (!socket || !set_timeout(SO_SNDTIMEO) || !set_timeout(SO_RCVTIMEO) ||
       connect(socket.get(), address->ai_addr, address->ai_addrlen) != 0)
     return make_system_error(fmt::format("cannot connect to port {}", port));
   return socket;
 }
 
-Result<std::string> query_ras(const Process& process, const Job& job, TimePoint deadline) {
-  if (process.read_stat().map(&ProcessStat::has_stop_signal).value_or(false))
-    return make_error(EAGAIN, "rank 0 is stopped");
+Status send_command(const FileDescriptor& socket, std::string_view command) {
+  return send(socket.get(), command.data(), command.size(), MSG_NOSIGNAL) < 0
+             ? make_system_error("cannot send a command")
+             : Status();
+}
+
+// The listener that the kernel chooses may be that of a stopped rank, and the next connection gets another.
+Result<FileDescriptor> open_ras_session(const Process& process, const Job& job, TimePoint deadline) {
   const uint16_t port = read_ras_port(process);
-  const auto socket = find_own_listener(process, job, port).and_then([&](const std::string& host) {
-    return connect_to_listener(host, port);
-  });
-  if (!socket) return forward_error(socket);
-  // Another job may have started to listen before the connection.
-  if (const auto host = find_own_listener(process, job, port); !host) return forward_error(host);
-  if (send(socket->get(), kRasRequest.data(), kRasRequest.size(), MSG_NOSIGNAL) < 0)
-    return make_system_error("cannot send the request");
+  for (int count = 0; count < kMaxHandshakeCount && Clock::now() < deadline; ++count) {
+    auto socket = find_own_listener(process, job, port).and_then([&](const std::string& host) {
+      return connect_to_listener(host, port);
+    });
+    if (!socket) return socket;
+    // Another job may have started to listen before the connection.
+    if (const auto host = find_own_listener(process, job, port); !host) return forward_error(host);
+    if (const Status status = send_command(*socket, "timeout 1\n"); !status) return forward_error(status);
+    if (char byte = 0; recv(socket->get(), &byte, 1, MSG_PEEK) == 1) return socket;
+  }
+  return make_error(ETIMEDOUT, "no rank responds on port {}", port);
+}
+
+Result<std::string> query_ras(const Process& process, const Job& job, TimePoint deadline) {
   std::string response;
-  return gpu::read_until_end(socket->get(), deadline, response).map([&] { return std::move(response); });
+  return open_ras_session(process, job, deadline)
+      .and_then([&](const FileDescriptor& socket) {
+        return send_command(socket, "verbose status\n").and_then([&] {
+          return gpu::read_until_end(socket.get(), deadline, response);
+        });
+      })
+      .map([&] { return std::move(response); });
 }
 
 }  // namespace
@@ -117,10 +137,10 @@ Result<std::string> GpuReader::read_devices(const Process& process, const ReadTi
 }
 
 Result<std::string> GpuReader::read_kernel_stack(const Process& process, const ReadTimes& times) {
-  const auto maps = process.read_file("maps");
-  if (!maps) return forward_error(maps);
-  if (maps->find("/libcuda.so") == std::string::npos)
-    return make_error(ENODEV, "the process has not loaded libcuda.so");
+  if (const auto stat = process.read_stat(); !stat) return forward_error(stat);
+  // cuda-gdb 13.2 would keep such a process stopped until the timeout.
+  if (!list_descriptors(process.get_pid()).contains("/dev/nvidia-uvm"))
+    return make_error(ENODEV, "the process has not initialized CUDA");
   return debugger_.read_kernel_stack(process.get_pid(), compute_deadline(times.deadline, kMaxHelperTime));
 }
 
@@ -139,7 +159,7 @@ evidence::NcclReport query_nccl_report(const Process& process, const EvidenceSou
                                        TimePoint deadline) {
   const auto identity = sources.scanner.find_rank(process);
   if (!identity || identity->rank != 0) return {};
-  const auto response = sources.get_processes().and_then([&](const SnapshotPointer& snapshot) {
+  const auto response = sources.scanner.scan_processes().and_then([&](const SnapshotPointer& snapshot) {
     return find_job(snapshot->jobs, identity->job_name).and_then([&](const Job* job) {
       return query_ras(process, *job, compute_deadline(deadline, kMaxRasTime));
     });

@@ -12,9 +12,10 @@ compile_c libnccl.so.2 -shared -fPIC -Wl,-soname,libnccl.so.2 << 'END'
 static void* serve_clients(void* listener) {
   for (;;) {
     FILE* client = fdopen(accept((long)listener, 0, 0), "r");
-    FILE* log = fopen("connections", "a"); fprintf(log, "%s\n", getenv("PMI_JOBID")); fclose(log);
     char line[99]; int pid;
-    while (fgets(line, sizeof line, client) && strcmp(line, "verbose status\n")) dprintf(fileno(client), "OK\n");
+    while (fgets(line, sizeof line, client) && strcmp(line, "verbose status\n")) send(fileno(client), "OK\n", 3, MSG_NOSIGNAL);
+    if (feof(client) || ferror(client)) continue;
+    FILE* log = fopen("queries", "a"); fprintf(log, "%s\n", getenv("PMI_JOBID")); fclose(log);
     if (!access("is_silent", F_OK)) continue;
     FILE* file = fopen("lagging_pid", "r"); fscanf(file, "%d", &pid); fclose(file);
     dprintf(fileno(client), "NCCL version 2.28.9 compiled with CUDA 13.0\n"
@@ -55,7 +56,7 @@ run_tgfs diagnose job --samples 4
 expect_output '^stalled'
 expect_output '^Suspect 1  \[1 rank: 2\]'
 expect_output 'Rank 2 launched 5 AllReduce operations on the NCCL communicator 0+ab, and other members 6'
-expect_equal connections job "$(xargs < connections)"
+expect_equal queries job "$(xargs < queries)"
 
 job_name=same_port; start_job 1 ./program >> log
 job_name=own_port; start_job 1 ./program localhost:28100 >> log
@@ -64,8 +65,12 @@ run_tgfs read jobs/job/@all/communication
 expect_output 'nccl_unknown: RAS: a process outside the job also listens on port 28028'
 run_tgfs read jobs/own_port/0/communication
 expect_output '^nccl_communicators: 1$'
-expect_equal connections 'job own_port' "$(xargs < connections)"
+expect_equal queries 'job own_port' "$(xargs < queries)"
 
+kill -STOP "${rank_pids[4]}"
+run_tgfs read jobs/own_port/0/communication
+expect_output 'nccl_unknown: RAS: no rank responds on port 28100'
+kill -CONT "${rank_pids[4]}"
 touch is_silent
 run_tgfs read jobs/own_port/@all:timeout=2s/communication
 expect_status 0
