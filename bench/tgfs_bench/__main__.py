@@ -17,6 +17,7 @@ from tgfs_bench import (
     hedging,
     interfaces,
     interference,
+    lagging_rank,
     main_job,
     network_faults,
     resources,
@@ -54,6 +55,7 @@ def parse_arguments() -> argparse.Namespace:
     subparsers = parser.add_subparsers(dest="benchmark", required=True, metavar="BENCHMARK")
     descriptions = {name: function.__doc__ for name, function in BENCHMARKS.items()}
     descriptions["training"] = training.measure_training_job.__doc__
+    descriptions["lagging-rank"] = lagging_rank.measure_lagging_rank.__doc__
     descriptions["workload"] = "Print the workload that the options describe."
     for name, description in descriptions.items():
         cluster_options.add_options(subparsers.add_parser(name, help=description, description=description))
@@ -100,6 +102,9 @@ def main() -> None:
         from tgfs_bench.plot import plot_latencies  # Only this command needs Matplotlib.
 
         plot_latencies(arguments.input, arguments.output)
+    elif arguments.benchmark == "lagging-rank":
+        for node_count in arguments.nodes:
+            print(json.dumps(lagging_rank.measure_lagging_rank(arguments, node_count)), flush=True)
     elif arguments.benchmark == "training":
         for node_count in arguments.nodes:
             print(json.dumps(training.measure_training_job(arguments, node_count)), flush=True)
