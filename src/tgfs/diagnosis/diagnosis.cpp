@@ -225,7 +225,9 @@ class VerdictBuilder {
     if (groups_.front().finding.state < State::kDeadlocked)
       diagnosis.summary = "Some ranks still run, but a deadlock keeps the job from ending.";
     const bool names_no_part = suspects.empty() || suspects.front().ranks.includes(graph.get_all_ranks());
-    if (names_no_part && graph.has_unknown_peers()) {
+    if (names_no_part && std::ranges::all_of(groups_, &RankGroup::awaits_device)) {
+      diagnosis.summary += " Every rank waits for its GPU.";
+    } else if (names_no_part && graph.has_unknown_peers()) {
       diagnosis.summary +=
           " The ranks wait for each other, and the peers or arguments of their calls are unknown.";
     } else if (names_no_part && graph.get_all_ranks().size() > 1) {

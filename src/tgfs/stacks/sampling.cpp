@@ -176,6 +176,7 @@ RangeSet find_stopped_ranks(client::Session& session, const Options& options, Re
 void complete_report(client::Session& session, const Options& options, client::File& file, Report& report) {
   name_rank_candidates(session, options, report);
   print_julia_hint(report);
+  if (report.diagnosis) add_failed_devices(session, options, report);
   if (options.format != "folded") {
     const std::optional<std::string> stopped = file.get_survey().value_or(JobSurvey()).stopped_members;
     report.stopped_ranks = stopped ? report.rank_names.parse_set(*stopped) & report.sampled_ranks

@@ -1,9 +1,14 @@
 // The GPUs of a diagnosis's suspects.
 #pragma once
 
+#include "tgfs/stacks/options.h"
 #include "tgfs/stacks/report.h"
 
 namespace tgfs::stacks {
+
+// If a job with GPUs is stalled and no rank differs, makes suspects of a minority whose GPUs report errors or
+// whose drivers do not respond. A GPU can fail after its host has enqueued as many collectives as the others.
+void add_failed_devices(client::Session& session, const Options& options, Report& report);
 
 // Describes the GPUs of `suspect`'s lowest rank, whose directory is `selection`. A failure becomes the
 // description, because a driver that does not respond is itself a finding.

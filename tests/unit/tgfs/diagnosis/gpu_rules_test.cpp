@@ -60,10 +60,12 @@ std::string find_first_suspect(std::initializer_list<RankClass> classes, const c
 }
 
 TEST(GpuCalls, EachWaitEndsAtItsEntryPoint) {
-  for (const char* frame : {"cudaDeviceSynchronize", "cudaStreamSynchronize_ptsz", "cudaMemcpy", "cudaFree",
-                            "cudaLaunchKernel", "cudaEventQuery", "cuCtxSynchronize_v2", "cuMemcpyDtoH_v2",
-                            "hipStreamSynchronize", "hip::hipEventSynchronize(ihipEvent_t*)", "clFinish",
-                            "zeEventHostSynchronize", "[libamdhip64.so.6+0x10]", "libcudart_static_4d8b"}) {
+  for (const char* frame :
+       {"cudaDeviceSynchronize", "cudaStreamSynchronize_ptsz", "cudaMemcpy", "cudaFree", "cudaLaunchKernel",
+        "cudaEventQuery", "cuCtxSynchronize_v2", "cuMemcpyDtoH_v2", "hipStreamSynchronize",
+        "hip::hipEventSynchronize(ihipEvent_t*)", "clFinish", "zeEventHostSynchronize",
+        "[libamdhip64.so.6+0x10]", "libcudart_static_4d8b", "jax::PyArray::BlockUntilReady() const",
+        "tsl::BlockUntilReady(tsl::AsyncValue*)"}) {
     const auto call =
         evidence::find_waiting_call(std::vector<std::string>{"main", frame, "[libcuda.so.1+0x1]"});
     ASSERT_TRUE(call) << frame;
