@@ -1,6 +1,7 @@
 """The supervisor replaces a front end that crashes or hangs, and clients continue at the successor."""
 
 import contextlib
+import copy
 import errno
 import json
 import os
@@ -124,6 +125,25 @@ def test_lost_content_is_not_mixed_with_a_new_one(cluster, client):
         with raises_errno(errno.ESTALE):
             file.read_range(10, 10)
         assert file.read_bytes().startswith(b"complete")
+
+
+def test_slow_readers_of_large_results_keep_their_own(start_cluster):
+    """They are more than the slots of shared memory, and outlast the front end that has filled those."""
+    cluster = start_cluster(generate_workload(4, 16000))
+    control = cluster.open_job_file("ctl")
+    files, models = [], []
+    for _ in range(20):
+        files.append(cluster.open_job_file("stack", timeout=TIMEOUT))
+        assert os.read(files[-1].fileno(), 1) == b"{"
+        models.append(copy.deepcopy(cluster.model))
+        control.write_command("step")
+        cluster.model.step()
+    replace_front_end(cluster)
+    cluster.model.check_stacks(cluster.read_job_file("stack"))
+    for file, model in zip(files, models, strict=True):
+        content = b"{" + b"".join(iter(lambda file=file: os.read(file.fileno(), 100_000), b""))
+        assert len(content) > 256 << 10
+        model.check_stacks(json.loads(content))
 
 
 def test_commands_carry_on(start_cluster, tmp_path):

@@ -1,5 +1,6 @@
 #include "runtime/client_protocol/channel.h"
 
+#include <sys/mman.h>
 #include <sys/socket.h>
 
 #include "base/selectors/path.h"
@@ -8,6 +9,7 @@
 namespace tgfs::client_protocol {
 namespace {
 
+constexpr size_t kArenaBytes = kSlotCount * kSlotBytes;
 constexpr size_t kBufferBytes = 16 << 10;
 // `advance` returns after this much input, so that a large response delays no deadline.
 constexpr size_t kMaxBytesPerTurn = 4 << 20;
@@ -133,13 +135,41 @@ void Channel::advance() {
   }
 }
 
+ssize_t Channel::receive_message(std::span<char> destination) {
+  iovec vector{destination.data(), destination.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  msghdr message{
+      .msg_iov = &vector, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+  const ssize_t size = ::recvmsg(stream_.get(), &message, MSG_CMSG_CLOEXEC);
+  if (const cmsghdr* header = CMSG_FIRSTHDR(&message); size > 0 && header != nullptr) {
+    int descriptor = -1;
+    std::memcpy(&descriptor, CMSG_DATA(header), sizeof descriptor);
+    const FileDescriptor file(descriptor);
+    void* const data = ::mmap(nullptr, kArenaBytes, PROT_READ, MAP_SHARED, file.get(), 0);
+    if (data != MAP_FAILED)
+      arena_ = {static_cast<char*>(data), [](char* address) { ::munmap(address, kArenaBytes); }};
+  }
+  return size;
+}
+
+Result<Bytes> Channel::get_shared_payload(const ResponseHeader& header) {
+  // The slot then stays in use, so the front end soon sends every payload through the stream.
+  if (!arena_ || header.slot_index >= kSlotCount || header.shared_size > kSlotBytes)
+    return make_error(ENOMEM, "cannot map the memory that the front end shares");
+  const auto release_slot = [this, arena = arena_, index = header.slot_index](const void* /*data*/) {
+    if (arena == arena_) post_request(ReleaseSlotRequest{index});
+  };
+  const char* const data = arena_.get() + header.slot_index * kSlotBytes;
+  return Bytes{{data, header.shared_size}, std::shared_ptr<const void>(data, release_slot)};
+}
+
 // Small responses take one system call together, and a large payload goes straight to its destination.
 ssize_t Channel::receive_bytes(std::span<char> destination) {
   if (buffer_offset_ == buffer_.size()) {
     if (destination.data() != nullptr && destination.size() >= kBufferBytes)
-      return ::recv(stream_.get(), destination.data(), destination.size(), 0);
+      return receive_message(destination);
     std::array<char, kBufferBytes> bytes;
-    const ssize_t size = ::recv(stream_.get(), bytes.data(), bytes.size(), 0);
+    const ssize_t size = receive_message(bytes);
     if (size <= 0) return size;
     buffer_.assign(bytes.data(), size);
     buffer_offset_ = 0;
@@ -184,7 +214,7 @@ bool Channel::receive_input() {
 }
 
 void Channel::start_payload() {
-  const auto [version, body_size, payload_size, id] = input_.header;
+  const auto [version, body_size, payload_size, id, shared_size, slot_index] = input_.header;
   input_.payload = std::span<char>(static_cast<char*>(nullptr), payload_size);
   const auto found = calls_.find(id);
   if (found == calls_.end() || body_size == 0 || !found->second.options.allocate_payload) return;
@@ -209,6 +239,11 @@ void Channel::deliver_response() {
   } else if (id == kBarrierCall) {
     on_barrier_();
     post_request(decode_value<BarrierRequest>(input.body).value_or(BarrierRequest{}));
+  } else if (input.header.shared_size != 0) {
+    const Result<Bytes> payload = get_shared_payload(input.header);
+    if (payload && calls_.contains(id) && calls_.at(id).options.on_shared_payload)
+      calls_.at(id).options.on_shared_payload(*payload);
+    finish_call(id, payload.map([&](const Bytes& /*bytes*/) { return std::string_view(input.body); }));
   } else if (!input.body.empty()) {
     finish_call(id, input.body);
   } else if (calls_.contains(id)) {
@@ -225,6 +260,7 @@ void Channel::replace_stream() {
   on_closing_();
   stream_ = std::move(*stream);
   input_ = {};
+  arena_.reset();
   buffer_.clear();
   buffer_offset_ = 0;
   output_.clear();

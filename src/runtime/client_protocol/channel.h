@@ -7,6 +7,7 @@
 #include <set>
 #include <span>
 
+#include "base/common/bytes.h"
 #include "base/common/file_descriptor.h"
 #include "runtime/client_protocol/frame.h"
 #include "runtime/client_protocol/messages.h"
@@ -24,6 +25,7 @@ struct CallOptions {
   // If set, the request runs at most once. This precedes the completion of a call that has failed although
   // the front end may have received it.
   std::function<void()> on_unknown_outcome;
+  std::function<void(Bytes)> on_shared_payload;  // Precedes the completion. The channel outlives them.
 };
 
 inline constexpr Duration kNoTimeout = std::chrono::hours(24 * 365 * 10);
@@ -108,6 +110,8 @@ class Channel {
   void flush_output();
   // Returns false at the end of the stream.
   bool receive_input();
+  ssize_t receive_message(std::span<char> destination);
+  Result<Bytes> get_shared_payload(const ResponseHeader& header);
   ssize_t receive_bytes(std::span<char> destination);
   void start_payload();
   void deliver_response();
@@ -128,6 +132,7 @@ class Channel {
   Input input_;
   std::string buffer_;  // Received bytes, of which those from `buffer_offset_` on are not yet in `input_`.
   size_t buffer_offset_ = 0;
+  std::shared_ptr<const char> arena_;  // The mapping of the connection's memfd.
   CallId hello_id_ = kNoCall;
   uint64_t last_id_ = 0;
   int silent_connection_count_ = 0;  // Successive ones that ended without any response.

@@ -17,6 +17,9 @@ inline constexpr uint64_t kMaxRequestBytes = uint64_t{64} << 20;
 // delay does not turn a partial result into an error. From then on, the front end does not start the call.
 inline constexpr Duration kDeadlineTolerance = std::chrono::milliseconds(250);
 
+inline constexpr uint64_t kSlotBytes = uint64_t{8} << 20;
+inline constexpr uint32_t kSlotCount = 16;
+
 using CallId = uint64_t;
 // A request with this ID has no response and no deadline. A response with it is an error that ends the
 // connection.
@@ -40,6 +43,10 @@ struct ResponseHeader {
   uint64_t body_size = 0;
   uint64_t payload_size = 0;
   CallId call = kNoCall;
+  // Unless it is 0, the payload is instead in a slot of the connection's memfd, until the client releases it.
+  // The memfd arrives with the first such header.
+  uint32_t shared_size = 0;
+  uint32_t slot_index = 0;
 };
 
 // Returns `header`, with the size of `body`, and then `body`.

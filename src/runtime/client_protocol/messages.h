@@ -113,7 +113,8 @@ struct ReadRequest {
   FileId file = 0;
   uint64_t offset = 0;
   uint64_t size = 0;
-  TGFS_FIELDS(file, offset, size)
+  bool accepts_shared_payload = false;  // Needs a Unix socket to the front end.
+  TGFS_FIELDS(file, offset, size, accepts_shared_payload)
 
   struct Reply {
     bool is_complete = true;
@@ -232,6 +233,12 @@ struct ClaimGroupRequest {
 // The files and temporary groups then outlast the client while a child of it has the socket.
 struct ShareConnectionRequest {};
 
+// See ResponseHeader::shared_size.
+struct ReleaseSlotRequest {
+  uint32_t index = 0;
+  TGFS_FIELDS(index)
+};
+
 // See kBarrierCall.
 struct BarrierRequest {
   uint64_t id = 0;
@@ -284,8 +291,9 @@ using Request =
     std::variant<HelloRequest, StatRequest, ListRequest, OpenRequest, RestoreRequest, ReadRequest,
                  WaitRequest, ChangeRequest, DiscardRequest, AbandonChangeRequest, VersionRequest,
                  EarliestTimeRequest, MakeDirectoryRequest, RemoveDirectoryRequest, TemporaryGroupRequest,
-                 ClaimGroupRequest, ShareConnectionRequest, BarrierRequest, TopologyRequest, CountersRequest,
-                 RemoveDaemonsRequest, ShutDownRequest, GuessJobsRequest, SurveyRequest, FormatNodesRequest>;
+                 ClaimGroupRequest, ShareConnectionRequest, ReleaseSlotRequest, BarrierRequest,
+                 TopologyRequest, CountersRequest, RemoveDaemonsRequest, ShutDownRequest, GuessJobsRequest,
+                 SurveyRequest, FormatNodesRequest>;
 
 // The body of a response.
 template <typename Reply>

@@ -46,24 +46,47 @@ std::optional<Request> RemoteFile::make_restore_request() const {
 }
 
 void RemoteFile::read(uint64_t offset, uint64_t size, PayloadAllocator allocate, Completion<size_t> on_done) {
-  if (report_cursor_ && size > 0) {
-    const std::string_view part = read_report(offset, size);
-    std::ranges::copy(part, allocate(part.size()).begin());
-    return on_done(part.size());
-  }
   const auto received_size = std::make_shared<size_t>(0);
-  channel_.start_call(
-      ReadRequest{id_, offset, size},
-      {timeout_, [received_size, allocate = std::move(allocate)](
-                     size_t payload_size) { return allocate(*received_size = payload_size); }},
-      [this, self = shared_from_this(), received_size,
-       on_done = std::move(on_done)](const Result<ReadRequest::Reply>& reply) {
-        if (!reply) return on_done(forward_error(reply));
-        has_read_ = true;
-        is_complete_ = reply->is_complete;
-        read_failure_ = reply->failure;
-        on_done(*received_size);
-      });
+  const auto record_size = [received_size, allocate = std::move(allocate)](size_t payload_size) {
+    return allocate(*received_size = payload_size);
+  };
+  start_read({id_, offset, size}, {timeout_, record_size},
+             [received_size, on_done = std::move(on_done)](const Status& status) {
+               on_done(status.map([&] { return *received_size; }));
+             });
+}
+
+void RemoteFile::read_shared(uint64_t offset, uint64_t size, Completion<Bytes> on_done) {
+  const auto bytes = std::make_shared<Bytes>();
+  const auto allocate = [bytes](size_t payload_size) {
+    const std::shared_ptr<char[]> buffer = std::make_unique_for_overwrite<char[]>(payload_size);
+    *bytes = {{buffer.get(), payload_size}, buffer};
+    return std::span(buffer.get(), payload_size);
+  };
+  start_read({id_, offset, size, /*accepts_shared_payload=*/true},
+             {.timeout = timeout_,
+              .allocate_payload = allocate,
+              .on_shared_payload = [bytes](Bytes payload) { *bytes = std::move(payload); }},
+             [bytes, on_done = std::move(on_done)](const Status& status) {
+               on_done(status.map([&] { return std::move(*bytes); }));
+             });
+}
+
+void RemoteFile::start_read(const ReadRequest& request, CallOptions options, Completion<void> on_done) {
+  if (report_cursor_ && request.size > 0) {
+    const std::string_view part = read_report(request.offset, request.size);
+    std::ranges::copy(part, options.allocate_payload(part.size()).begin());
+    return on_done({});
+  }
+  channel_.start_call(request, std::move(options),
+                      [this, self = shared_from_this(),
+                       on_done = std::move(on_done)](const Result<ReadRequest::Reply>& reply) {
+                        if (!reply) return on_done(forward_error(reply));
+                        has_read_ = true;
+                        is_complete_ = reply->is_complete;
+                        read_failure_ = reply->failure;
+                        on_done({});
+                      });
 }
 
 std::string_view RemoteFile::read_report(uint64_t offset, uint64_t size) {

@@ -24,6 +24,8 @@ class RemoteFile : public std::enable_shared_from_this<RemoteFile> {
 
   // Returns the number of bytes, which is 0 only at the end. `allocate` runs again if the call is repeated.
   void read(uint64_t offset, uint64_t size, PayloadAllocator allocate, Completion<size_t> on_done);
+  // The same, into memory that the front end may share, and so only over a Unix socket.
+  void read_shared(uint64_t offset, uint64_t size, Completion<Bytes> on_done);
   // Returns ChangeRequest::Reply::size. A change is never repeated.
   void apply_change(ChangeRequest request, Completion<uint64_t> on_done);
   // For a request without effects.
@@ -55,6 +57,7 @@ class RemoteFile : public std::enable_shared_from_this<RemoteFile> {
 
  private:
   std::optional<Request> make_restore_request() const;
+  void start_read(const ReadRequest& request, CallOptions options, Completion<void> on_done);
   std::string_view read_report(uint64_t offset, uint64_t size);
   void set_report(std::string report, std::string_view name, const std::optional<Error>& failure);
   Error record_unknown_outcome(Error cause);

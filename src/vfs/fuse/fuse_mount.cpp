@@ -119,6 +119,7 @@ class SessionMount final : public FuseMount {
 
   void advance_channel() {
     channel_.advance();
+    state_->read_replies.flush_replies();
     watch_channel();
   }
 
@@ -136,6 +137,7 @@ class SessionMount final : public FuseMount {
         fuse::process_init_request(state_->session, buffer_);
       }
     }
+    state_->read_replies.flush_replies();
   }
 
   EventLoop& loop_;

@@ -9,30 +9,16 @@ namespace tgfs::fuse {
 namespace {
 
 // Generated content is fetched in windows of this size, so that most results take one round trip.
-constexpr uint64_t kWindowBytes = uint64_t{8} << 20;
+constexpr uint64_t kWindowBytes = client_protocol::kSlotBytes;
 
-// Calls `on_done` with the bytes that `file` returns.
-void fetch_bytes(RemoteFile& file, uint64_t offset, uint64_t size, Callback<Bytes> on_done) {
-  const auto buffer = std::make_shared<std::unique_ptr<char[]>>();
-  const auto allocate = [buffer](size_t payload_size) {
-    *buffer = std::make_unique_for_overwrite<char[]>(payload_size);
-    return std::span(buffer->get(), payload_size);
-  };
-  file.read(offset, size, allocate,
-            [buffer, on_done = std::move(on_done)](const Result<size_t>& received_size) {
-              on_done(received_size.map([&](size_t byte_count) {
-                return Bytes{{buffer->get(), byte_count}, buffer};
-              }));
-            });
-}
-
-void reply_bytes(fuse_req_t request, FileHandle& handle, std::string_view bytes) {
+void reply_bytes(fuse_req_t request, FileHandle& handle, const Bytes& content, uint64_t start, size_t size) {
+  const std::string_view bytes = content.view.substr(std::min<uint64_t>(start, content.view.size()), size);
   handle.is_content_lost = false;
   // Partial content ends with its cause instead of an end of file.
   const std::optional<Error>& failure = handle.file->get_read_failure();
   handle.has_reported_failure = failure && bytes.empty();
   if (failure && handle.has_reported_failure) return reply_status(request, tl::unexpected(*failure));
-  fuse_reply_buf(request, bytes.data(), bytes.size());
+  get_state(request).read_replies.send_reply(request, {bytes, content.owner});
 }
 
 // Returns false if the window does not decide the reply. The kernel takes a short read for the end.
@@ -41,7 +27,7 @@ bool reply_from_window(fuse_req_t request, FileHandle& handle, size_t size, uint
   const std::string_view bytes = handle.window->bytes.view;
   const uint64_t start = offset - handle.window->offset;
   if (start + size > bytes.size() && !handle.window->is_last) return false;
-  reply_bytes(request, handle, bytes.substr(std::min<uint64_t>(start, bytes.size()), size));
+  reply_bytes(request, handle, handle.window->bytes, start, size);
   if (start >= bytes.size()) handle.window = {{}, handle.window->offset + bytes.size(), /*is_last=*/true};
   return true;
 }
@@ -59,7 +45,7 @@ void read_stream(fuse_req_t request, const FilePointer& file, size_t size, int f
         }
       });
   const auto read = [=](client_protocol::EmptyReply /*reply*/) {
-    fetch_bytes(*file, 0, size, [reply](Result<Bytes> bytes) {
+    file->read_shared(0, size, [reply](Result<Bytes> bytes) {
       reply(Result<Result<Bytes>>(tl::in_place, std::move(bytes)));
     });
   };
@@ -91,14 +77,14 @@ void read_range(fuse_req_t request, uint64_t key, size_t size, off_t offset, int
   const auto reply = [&state, request, key, size, offset,
                       memory = has_window ? *memory : nullptr](Bytes bytes) {
     FileHandle& reader = state.files.at(key);
-    reply_bytes(request, reader, bytes.view.substr(0, size));
+    reply_bytes(request, reader, bytes, 0, size);
     if (!memory || reader.file->has_pending_report()) return;
     memory->force_size(bytes.view.size());
     const bool is_last = bytes.view.size() < kWindowBytes;
     reader.window = {attach_reservation(std::move(bytes), memory), static_cast<uint64_t>(offset), is_last};
   };
-  fetch_bytes(*handle.file, offset, has_window ? kWindowBytes : size,
-              make_callback<Bytes>(request, OnInterrupt::kFail, reply));
+  handle.file->read_shared(offset, has_window ? kWindowBytes : size,
+                           make_callback<Bytes>(request, OnInterrupt::kFail, reply));
 }
 
 void read_file(fuse_req_t request, fuse_ino_t /*id*/, size_t size, off_t offset, fuse_file_info* info) {

@@ -3,6 +3,7 @@
 
 #include "vfs/fuse/inode_table.h"
 #include "vfs/fuse/interrupt_monitor.h"
+#include "vfs/fuse/read_replies.h"
 #include "vfs/fuse/remote_namespace.h"
 #include "vfs/fuse/walk_timer.h"
 
@@ -34,7 +35,10 @@ struct DirectoryHandle {
 
 struct MountState : std::enable_shared_from_this<MountState> {
   MountState(EventLoop& loop, RemoteNamespace served_file_system)
-      : file_system(std::move(served_file_system)), inodes(file_system.get_budget()), interrupts(loop) {}
+      : file_system(std::move(served_file_system)),
+        inodes(file_system.get_budget()),
+        interrupts(loop),
+        read_replies(loop) {}
 
   RemoteNamespace file_system;
   fuse_session* session = nullptr;
@@ -42,6 +46,7 @@ struct MountState : std::enable_shared_from_this<MountState> {
   unsigned max_write_bytes = 0;  // Of one request.
   InodeTable inodes;
   InterruptMonitor interrupts;
+  ReadReplies read_replies;
   // The reads that await the state of their guard page. See cache_guard.h.
   absl::flat_hash_map<fuse_req_t, std::function<void(bool)>> guard_checks;
   WalkTimer walk_timer;

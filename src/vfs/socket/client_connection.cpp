@@ -45,6 +45,7 @@ ClientConnection::ClientConnection(ServerContext& context, FileDescriptor socket
             body ? dispatch_request(call, *body) : send_status(call, forward_error(body));
           },
           std::move(on_closed)),
+      arena_(context.loop, context.file_system.get_budget()),
       client_check_timer_(context.loop.create_timer([this] { check_client(); })) {
   client_check_timer_->set_expiry(Clock::now() + kClientCheckInterval);
 }
@@ -148,6 +149,11 @@ void ClientConnection::start_barrier(std::function<void()> task) {
 
 void ClientConnection::handle_request(const ClientCall& /*call*/, const protocol::BarrierRequest& request) {
   if (const auto barrier = barriers_.extract(request.id)) barrier.mapped().first();
+}
+
+void ClientConnection::handle_request(const ClientCall& /*call*/,
+                                      const protocol::ReleaseSlotRequest& request) {
+  arena_.release_slot(request.index);
 }
 
 void ClientConnection::dispatch_request(const ClientCall& call, std::string_view body,
@@ -265,11 +271,21 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::Ab
 void ClientConnection::handle_request(const ClientCall& call, const protocol::ReadRequest& request,
                                       const OpenFilePointer& file) {
   deduct_wait(call, *file);
-  file->read(request.offset, request.size,
-             make_callback<ChunkedContent>(call, [this, call, file](const ChunkedContent& content) {
-               send_reply(call, protocol::ReadRequest::Reply{file->is_complete(), file->get_read_failure()},
-                          content);
-             }));
+  const auto respond = [this, call, file, request](const ChunkedContent& content) {
+    const protocol::ReadRequest::Reply reply{file->is_complete(), file->get_read_failure()};
+    const std::optional<size_t> slot =
+        request.accepts_shared_payload
+            ? arena_.store_content(content, request.offset == 0 && !file->is_stream())
+            : std::nullopt;
+    if (!slot) return send_reply(call, reply, content);
+    const protocol::ResponseHeader header{.call = call.id,
+                                          .shared_size = static_cast<uint32_t>(content.size()),
+                                          .slot_index = static_cast<uint32_t>(*slot)};
+    stream_.send_response(
+        call.id, protocol::encode_frame(header, protocol::ReplyBody<protocol::ReadRequest::Reply>(reply)), {},
+        arena_.take_descriptor());
+  };
+  file->read(request.offset, request.size, make_callback<ChunkedContent>(call, respond));
 }
 
 void ClientConnection::handle_request(const ClientCall& call, const protocol::WaitRequest& request,

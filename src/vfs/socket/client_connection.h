@@ -7,6 +7,7 @@
 #include "runtime/client_protocol/messages.h"
 #include "vfs/namespace/file_system.h"
 #include "vfs/socket/frame_stream.h"
+#include "vfs/socket/payload_arena.h"
 
 namespace tgfs {
 
@@ -55,6 +56,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   void dispatch_request(const ClientCall& call, std::string_view body,
                         const std::set<ClientConnection*>& passed_mounts = {});
   void handle_request(const ClientCall& call, const client_protocol::BarrierRequest& request);
+  void handle_request(const ClientCall& call, const client_protocol::ReleaseSlotRequest& request);
   void handle_request(const ClientCall& call, const client_protocol::HelloRequest& request);
   void handle_request(const ClientCall& call, const client_protocol::StatRequest& request);
   void handle_request(const ClientCall& call, const client_protocol::ListRequest& request);
@@ -104,6 +106,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   pid_t opener_pid_ = client_pid_;
   bool is_mount_ = false;
   FrameStream stream_;
+  PayloadArena arena_;
   std::map<client_protocol::FileId, FileEntry> files_;
   size_t read_only_file_count_ = 0;
   std::set<std::string> temporary_groups_;

@@ -23,6 +23,25 @@ constexpr size_t kMaxQueuedResponseCount = 1024;
 constexpr Duration kReservationRetryInterval = std::chrono::milliseconds(5);
 constexpr Duration kMinProgressInterval = std::chrono::milliseconds(20);
 
+namespace {
+
+// Also passes `attachment` if that is a descriptor.
+ssize_t send_vectors(const FileDescriptor& socket, std::vector<iovec>& vectors,
+                     const FileDescriptor& attachment) {
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control{};
+  msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
+  if (const int descriptor = attachment.get(); attachment) {
+    message.msg_control = control.data();
+    message.msg_controllen = control.size();
+    cmsghdr* const header = CMSG_FIRSTHDR(&message);
+    *header = {.cmsg_len = CMSG_LEN(sizeof descriptor), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
+    std::memcpy(CMSG_DATA(header), &descriptor, sizeof descriptor);
+  }
+  return ::sendmsg(socket.get(), &message, MSG_NOSIGNAL);
+}
+
+}  // namespace
+
 FrameStream::FrameStream(EventLoop& loop, FileDescriptor socket, std::shared_ptr<RequestAdmission> admission,
                          std::function<void(const ClientCall&, Result<std::string_view>)> on_request,
                          std::function<void()> on_closed)
@@ -169,24 +188,24 @@ void FrameStream::report_progress(const ClientCall& call) {
   timer->set_expiry(call.start_time + interval);
 }
 
-void FrameStream::send_response(client_protocol::CallId id, std::string frame,
-                                const ChunkedContent& payload) {
+void FrameStream::send_response(client_protocol::CallId id, std::string frame, const ChunkedContent& payload,
+                                FileDescriptor attachment) {
   progress_timers_.erase(id);
   if (const auto entry = large_request_sizes_.extract(id)) admission_->large_request_bytes -= entry.mapped();
-  queue_frame(std::move(frame), payload);
+  queue_frame(std::move(frame), payload, std::move(attachment));
 }
 
-void FrameStream::queue_frame(std::string frame, const ChunkedContent& payload) {
+void FrameStream::queue_frame(std::string frame, const ChunkedContent& payload, FileDescriptor attachment) {
   const uint64_t storage_bytes = frame.size() + std::min(payload.size(), kPayloadSliceBytes);
   output_memory_.force_size(output_memory_.size() + storage_bytes);
-  output_.push_back({{make_bytes(std::move(frame))}, payload, storage_bytes});
+  output_.push_back({{make_bytes(std::move(frame))}, payload, storage_bytes, std::move(attachment)});
   if (output_.size() == 1) flush_output();
 }
 
 void FrameStream::flush_output() {
   // A client that reads as fast as this loop sends must not keep the event loop to itself.
   for (uint64_t turn_size = 0; !output_.empty() && turn_size < kPayloadSliceBytes;) {
-    auto& [chunks, payload, storage_bytes] = output_.front();
+    auto& [chunks, payload, storage_bytes, attachment] = output_.front();
     if (chunks.size() <= 1 && payload.size() > 0 && (chunks.empty() || chunks[0].view.size() < 4096)) {
       std::ranges::move(payload.get_range(0, kPayloadSliceBytes).render_chunks(), std::back_inserter(chunks));
       payload =
@@ -194,8 +213,7 @@ void FrameStream::flush_output() {
     }
     std::vector<iovec> vectors(std::min<size_t>(chunks.size(), IOV_MAX));
     for (size_t index = 0; index < vectors.size(); ++index) vectors[index] = make_iovec(chunks[index]);
-    const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = vectors.size()};
-    ssize_t sent_size = ::sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+    ssize_t sent_size = send_vectors(socket_, vectors, attachment);
     if (sent_size < 0) {
       if (errno == EAGAIN) break;
       // The next read reports the end of the connection.
@@ -203,6 +221,7 @@ void FrameStream::flush_output() {
       output_.clear();
       break;
     }
+    attachment.reset();
     turn_size += sent_size;
     for (; !chunks.empty() && sent_size >= std::ssize(chunks.front().view); chunks.pop_front())
       sent_size -= std::ssize(chunks.front().view);

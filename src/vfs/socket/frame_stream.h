@@ -44,7 +44,8 @@ class FrameStream {
   // of a mount belong to many programs, so none of them waits in the socket for memory.
   void configure_client(bool has_same_clock, bool is_mount);
   // `frame` is the output of `encode_frame`. The payload follows it, and is not copied.
-  void send_response(client_protocol::CallId id, std::string frame, const ChunkedContent& payload = {});
+  void send_response(client_protocol::CallId id, std::string frame, const ChunkedContent& payload = {},
+                     FileDescriptor attachment = {});
   // Restarts the client's timeout of `call` periodically, until its response.
   void report_progress(const ClientCall& call);
   // Runs no further request. The client closes the connection when it has the cause.
@@ -57,6 +58,7 @@ class FrameStream {
     std::deque<Bytes> chunks;
     ChunkedContent payload;  // The part that is not yet in `chunks`. Empty if those are.
     uint64_t storage_bytes = 0;
+    FileDescriptor attachment;  // Goes with the first byte.
   };
 
   void handle_input();
@@ -67,7 +69,7 @@ class FrameStream {
   // Returns false if the request must wait in the socket.
   bool admit_request(const client_protocol::RequestHeader& header);
   void deliver_request(const client_protocol::RequestHeader& header);
-  void queue_frame(std::string frame, const ChunkedContent& payload);
+  void queue_frame(std::string frame, const ChunkedContent& payload, FileDescriptor attachment = {});
   void flush_output();
   void update_interest();
 
