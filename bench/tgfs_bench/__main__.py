@@ -20,6 +20,7 @@ from tgfs_bench import (
     lagging_rank,
     main_job,
     network_faults,
+    replacement,
     resources,
     training,
 )
@@ -38,6 +39,7 @@ BENCHMARKS = {
     "busy": interference.measure_busy_cores,
     "small-read": interference.measure_small_read,
     "relay-faults": faults.measure_relay_faults,
+    "front-end-faults": replacement.measure_front_end_faults,
     "hung-nodes": faults.measure_hung_nodes,
     "hedging": hedging.measure_hedging,
     "transfer": contents.measure_stack_transfer,
