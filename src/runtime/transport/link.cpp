@@ -228,7 +228,7 @@ bool Link::lacks_data(const Datagram& datagram) {
 }
 
 std::vector<Datagram> Link::handle_datagram(const Datagram& datagram) {
-  datagram_time_ = Clock::now();
+  silence_start_time_ = Clock::now();
   StreamSocket& socket = stream_->get_socket();
   socket.insert_input(datagram.data_offset, datagram.data);
   while (is_open_ && socket.has_inserted_input()) receive_messages();
@@ -252,14 +252,13 @@ Duration Link::get_host_silence() {
   const TimePoint now = Clock::now();
   if (acknowledged_offset >= unacknowledged_offset_) {
     unacknowledged_offset_ = send_offset;
-    unacknowledged_time_ = now - status.send_idle_time;
+    silence_start_time_ = std::max(silence_start_time_, now - status.send_idle_time);
   }
-  return std::min(now - std::max(unacknowledged_time_, datagram_time_), status.acknowledgment_idle_time);
-}
-
-bool Link::is_served_by_datagrams(Duration duration) const {
-  return Clock::now() - datagram_time_ < duration ||
-         repair_->get_acknowledged_offset() == stream_->get_socket().get_send_offset();
+  // A host that receives nothing still retransmits, and those packets count as acknowledgments.
+  const bool has_advanced = std::exchange(acknowledged_offset_, acknowledged_offset) != acknowledged_offset;
+  if (has_advanced || !status.is_awaiting_host)
+    silence_start_time_ = std::max(silence_start_time_, now - status.acknowledgment_idle_time);
+  return now - silence_start_time_;
 }
 
 }  // namespace tgfs

@@ -78,8 +78,6 @@ class Link : public std::enable_shared_from_this<Link> {
   bool is_synchronized(const Datagram& datagram) const;
   // As in Environment.
   Duration get_host_silence();
-  // Returns whether datagrams have delivered all output, or have arrived within `duration`.
-  bool is_served_by_datagrams(Duration duration) const;
 
  private:
   void handle_readiness(bool is_readable, bool is_writable);
@@ -120,10 +118,10 @@ class Link : public std::enable_shared_from_this<Link> {
   std::unique_ptr<FrameDecoder> bulk_decoder_;
   std::optional<StreamRepair> repair_;
   std::string datagram_address_;  // The peer's.
-  TimePoint datagram_time_;       // Of the last one from the peer.
-  // The output up to `unacknowledged_offset_` was sent before `unacknowledged_time_`.
+  // As of the last `get_host_silence`. The output up to `unacknowledged_offset_` precedes the silence.
+  uint64_t acknowledged_offset_ = 0;
   uint64_t unacknowledged_offset_ = 0;
-  TimePoint unacknowledged_time_;
+  TimePoint silence_start_time_;
 };
 
 }  // namespace tgfs

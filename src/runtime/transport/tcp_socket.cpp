@@ -15,8 +15,6 @@ constexpr int kDeferAcceptSeconds = 30;
 // A message can overtake only the bulk bytes that the kernel does not have yet.
 constexpr int kMaxUnsentBytes = 64 << 10;
 constexpr size_t kPortAttemptCount = 64;
-// The timeout doubles with each failure, so it is about as long as all earlier ones together.
-constexpr Duration kMaxRetransmissionTimeout = std::chrono::seconds(10);
 // With pacing, a slow connection often has no data in flight.
 constexpr Duration kMaxPacingDelay = std::chrono::milliseconds(500);
 
@@ -91,8 +89,6 @@ TcpStatus get_tcp_status(int socket) {
   getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
   return {.is_established = info.tcpi_state == TCP_ESTABLISHED,
           .is_awaiting_host = info.tcpi_state == TCP_SYN_SENT || info.tcpi_retransmits > 0,
-          .is_stalled = info.tcpi_retransmits > 0 &&
-                        std::chrono::microseconds(info.tcpi_rto) > kMaxRetransmissionTimeout,
           .has_packets_in_flight = info.tcpi_unacked > 0 || info.tcpi_probes > 1,
           .is_sending =
               info.tcpi_unacked > 0 || std::chrono::milliseconds(info.tcpi_last_data_sent) < kMaxPacingDelay,
@@ -107,11 +103,6 @@ size_t get_send_queue_size(int socket) {
   int size = 0;
   ioctl(socket, TIOCOUTQ, &size);
   return size;
-}
-
-void disable_linger(const FileDescriptor& socket) {
-  constexpr linger kNoLinger{.l_onoff = 1, .l_linger = 0};
-  setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &kNoLinger, sizeof kNoLinger);
 }
 
 SocketAddress get_local_address(int socket) {

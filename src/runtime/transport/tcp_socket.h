@@ -27,7 +27,6 @@ std::optional<SocketAddress> get_peer_address(int socket);
 struct TcpStatus {
   bool is_established = false;
   bool is_awaiting_host = false;       // For the answer to its SYN, or retransmitting after a timeout.
-  bool is_stalled = false;             // Retransmissions have failed for about 10 s.
   bool has_packets_in_flight = false;  // Data, or repeated probes of a closed window.
   bool is_sending = false;  // Data is in flight, or was lately. False if the peer's window stays closed.
   Duration round_trip_time{};
@@ -40,7 +39,5 @@ struct TcpStatus {
 TcpStatus get_tcp_status(int socket);
 // Counts the bytes that the peer has not acknowledged, including unsent ones.
 size_t get_send_queue_size(int socket);
-// Makes the close of `socket` send a reset.
-void disable_linger(const FileDescriptor& socket);
 
 }  // namespace tgfs

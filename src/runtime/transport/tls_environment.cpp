@@ -10,7 +10,6 @@
 #include "base/common/event_log.h"
 #include "runtime/transport/connector.h"
 #include "runtime/transport/datagram_socket.h"
-#include "runtime/transport/host_prober.h"
 #include "runtime/transport/link.h"
 #include "runtime/transport/loss_repair.h"
 #include "runtime/transport/tcp_socket.h"
@@ -25,12 +24,6 @@ constexpr int kMaxPollsBeforeWakeup = 8;
 constexpr size_t kMinBacklogBytes = 4096;
 // A peer whose message pauses for longer may itself be paused.
 constexpr Duration kMaxReceiveGap = std::chrono::seconds(2);
-constexpr Duration kMaxAcknowledgmentGap = std::chrono::seconds(3);
-// These take at least as long. The peer's own retransmissions count as acknowledgments, but of no new data.
-constexpr int kMaxTimeoutCount = 4;
-constexpr Duration kProbeRemovalInterval = std::chrono::seconds(1);
-
-constexpr Duration kMinRetransmissionTimeout = std::chrono::milliseconds(200);
 constexpr int kMaxPortAttemptCount = 8;
 
 struct Sockets {
@@ -142,10 +135,7 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver, pr
     if (exit_status_ && links_.empty()) exit_timer_->set_expiry(get_time());
   }
 
-  bool is_host_silent(LinkId id) override {
-    const TcpStatus status = get_tcp_status(find_descriptor(id));
-    return status.is_awaiting_host && !is_losing_packets(id, status) && !is_served_by_datagrams(id);
-  }
+  bool is_host_silent(LinkId id) override { return get_tcp_status(find_descriptor(id)).is_awaiting_host; }
 
   Duration get_host_silence(LinkId id) override {
     if (const auto connector = connectors_.find(id); connector != connectors_.end())
@@ -159,8 +149,8 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver, pr
     if (descriptor < 0) return false;
     const TcpStatus status = get_tcp_status(descriptor);
     if (links_.at(id)->has_partial_message() && status.receive_idle_time < kMaxReceiveGap) return true;
-    if (status.is_awaiting_host) return is_losing_packets(id, status);
-    return status.is_sending && get_send_queue_size(descriptor) >= kMinBacklogBytes;
+    return !status.is_awaiting_host && status.is_sending &&
+           get_send_queue_size(descriptor) >= kMinBacklogBytes;
   }
 
   Duration get_round_trip_time(LinkId id) override {
@@ -211,29 +201,6 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver, pr
       return connector->second.get_descriptor();
     const Link* link = find_link(id);
     return link == nullptr ? -1 : link->get_descriptor();
-  }
-
-  bool is_served_by_datagrams(LinkId id) const {
-    const Link& link = *links_.at(id);
-    return link.get_descriptor() >= 0 && link.is_served_by_datagrams(kMinRetransmissionTimeout);
-  }
-
-  // For a link that awaits its host.
-  bool is_losing_packets(LinkId id, const TcpStatus& status) {
-    const std::string& address = links_.at(id)->get_address();
-    if (status.is_stalled || address.empty()) return false;
-    if (!std::exchange(has_probes_, true)) probe_timer_->set_expiry(get_time() + kProbeRemovalInterval);
-    if (!prober_.has_answered(address, config_.listen_address, get_time())) return false;
-    // A firewall may have lost the state of this connection. Its owner opens a new one.
-    if (status.is_established && (status.acknowledgment_idle_time >= kMaxAcknowledgmentGap ||
-                                  status.consecutive_timeout_count >= kMaxTimeoutCount))
-      links_.at(id)->schedule_failure({ECONNRESET, "the connection is stalled, although its host answers"});
-    return true;
-  }
-
-  void remove_unused_probes() {
-    has_probes_ = prober_.remove_unused_probes(get_time());
-    if (has_probes_) probe_timer_->set_expiry(get_time() + kProbeRemovalInterval);
   }
 
   Link& add_link(LinkId id) {
@@ -310,15 +277,12 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver, pr
   std::map<LinkId, Connector> connectors_;
   std::string datagram_address_;
   LossRepair repair_;
-  HostProber prober_;
-  bool has_probes_ = false;
   std::optional<WorkerPool> workers_;
   std::optional<Status> exit_status_;
   std::function<void(Status)> on_exit_;
 
   std::unique_ptr<Timer> wakeup_timer_ = loop_.create_timer([this] { handle_wakeup_timer(); });
   std::unique_ptr<Timer> exit_timer_ = loop_.create_timer([this] { finish_exit(); });
-  std::unique_ptr<Timer> probe_timer_ = loop_.create_timer([this] { remove_unused_probes(); });
 };
 
 }  // namespace

@@ -39,6 +39,12 @@ std::vector<int> find_connections() {
   return find_sockets(SOCK_STREAM, [](int socket) { return get_tcp_status(socket).is_established; });
 }
 
+// With the listeners.
+std::vector<int> find_accepted_sockets() {
+  return find_sockets(SOCK_STREAM,
+                      [](int socket) { return get_local_address(socket).get_port() <= kMaxDefaultPort; });
+}
+
 std::vector<int> find_datagram_sockets() {
   return find_sockets(SOCK_DGRAM, [](int) { return true; });
 }
@@ -124,10 +130,7 @@ TEST_F(LossRepairTest, RepairsTheLastMessageOfTheHandshake) {
   SSL_CTX_set_client_hello_cb(
       server_.tls_context->get_native(),
       [](SSL*, int*, void*) {
-        set_loss(
-            find_sockets(SOCK_STREAM,
-                         [](int socket) { return get_local_address(socket).get_port() <= kMaxDefaultPort; }),
-            100);
+        set_loss(find_accepted_sockets(), 100);
         return SSL_CLIENT_HELLO_SUCCESS;
       },
       nullptr);
@@ -146,6 +149,19 @@ TEST_F(LossRepairTest, HostIsSilentOnlyWhileNeitherPathAcknowledges) {
   set_loss(find_datagram_sockets(), 0);
   EXPECT_TRUE(run_until(*loop_, [&] { return client_.environment->get_host_silence(link_) == 0s; }));
   EXPECT_THAT(server_.messages, ElementsAre("hello", "request"));
+}
+
+TEST_F(LossRepairTest, HostThatOnlySendsIsSilent) {
+  connect_peers();
+  set_loss(find_accepted_sockets(), 100);
+  set_loss(find_datagram_sockets(), 100);
+  client_.environment->send_message(link_, "request");
+  server_.environment->send_message(server_.last_link, "retransmitted");
+  const AwaitedResponse response(*client_.environment, link_);
+  ASSERT_TRUE(run_until(*loop_, [&] { return client_.environment->is_host_silent(link_); }));
+  const Duration silence = client_.environment->get_host_silence(link_);
+  run_for(*loop_, 500ms);
+  EXPECT_GE(client_.environment->get_host_silence(link_), silence + 500ms);
 }
 
 TEST_F(LossRepairTest, ClosesALinkOnWhichOnlyDatagramsArrive) {
