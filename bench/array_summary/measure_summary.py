@@ -3,10 +3,13 @@
 import argparse
 import contextlib
 import random
+import resource
 import subprocess
 import time
 from collections.abc import Iterator
 from pathlib import Path
+
+import psutil
 
 from tgfs_testing import Session
 
@@ -50,15 +53,22 @@ def main() -> None:
             assert rank.stdout
             floor_command += [str(rank.pid), rank.stdout.readline().strip()]
         session.start(mount=False)
-        print("floor\ttgfs\tratio")
+        for _ in range(2):  # Linux moves a page to its active list at the second access, whoever makes it.
+            subprocess.run(floor_command, check=True)
+        node_server = psutil.Process(session.get_daemons("node")[0].pid)
+        print("floor\ttgfs\tratio\tfloor CPU\tnode CPU")
         for _ in range(options.runs):
+            floor_cpu_s = -sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
+            node_cpu_s = -sum(node_server.cpu_times()[:2])
             start = time.perf_counter()
             subprocess.run(floor_command, check=True)
             middle = time.perf_counter()
+            floor_cpu_s += sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
             report = session.run_json(
                 "read", f"jobs/bench/@all:format=json:timeout=120s/summaries/cells[0:{count}]"
             )
             floor_s, tgfs_s = middle - start, time.perf_counter() - middle
+            node_cpu_s += sum(node_server.cpu_times()[:2])
             found = [entry for entry in report["result"] if "nan_count: 0\n" not in entry["content"]]
             assert report["status"] == "complete", report
             assert [entry["members"] for entry in found] == [str(nan_rank)]
@@ -66,7 +76,8 @@ def main() -> None:
                 f"min: -1000\nmax: 1000\nnan_count: 1\ninfinity_count: 0\nfirst_nan: [{nan_index}]"
                 in found[0]["content"]
             )
-            print(f"{floor_s:.3f}\t{tgfs_s:.3f}\t{tgfs_s / floor_s:.2f}", flush=True)
+            figures = (floor_s, tgfs_s, tgfs_s / floor_s, floor_cpu_s, node_cpu_s)
+            print("\t".join(f"{figure:.3f}" for figure in figures), flush=True)
 
 
 if __name__ == "__main__":

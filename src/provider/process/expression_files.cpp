@@ -1,7 +1,9 @@
 #include "provider/process/expression_files.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 
+#include "base/common/text.h"
 #include "provider/process/thread_variables.h"
 #include "provider/python/variables.h"
 
@@ -57,19 +59,16 @@ class ExpressionRead {
 
   // The process runs during the summary of a large array, and could free it. So it must be the value of the
   // expression afterwards too.
-  Result<Bytes> read_content(QueryContext& queries) {
+  Result<std::string> read_text(QueryContext& queries) {
     while (true) {
       Result<Evaluation> value = evaluate(queries);
       if (const Status status = check_thread(*read_.process, read_.thread); !status)
         return forward_error(status);
       if (!value) return forward_error(value);
-      if (queries.has_missing_answers()) return Bytes();
+      if (queries.has_missing_answers()) return "";
       auto* array = std::get_if<values::Array>(&*value);
-      if (array == nullptr || *array == summarized_array_) {
-        Result<std::string> text = array == nullptr ? std::move(std::get<std::string>(*value)) : summary_;
-        return text.map(
-            [&](std::string& content) { return select_range(make_bytes(std::move(content)), read_.range); });
-      }
+      if (array == nullptr) return std::move(std::get<std::string>(*value));
+      if (*array == summarized_array_) return summary_;
       if (summary_count_++ == kMaxSummaryCount)
         return make_error(EAGAIN, "the process has replaced the array during each summary; `stop` it first");
       summary_ = summarize(*array, queries.get_times().deadline);
@@ -174,17 +173,59 @@ class ExpressionRead {
   int summary_count_ = 0;
 };
 
+// Reads each variable of the subscripts once, before the expression.
+class FileRead {
+ public:
+  FileRead(VariableRead read, std::string_view text, Form form)
+      : read_(std::move(read)), text_(text), form_(form) {}
+
+  Result<Bytes> read_content(QueryContext& queries) {
+    if (!expression_) {
+      auto expression = form_ == Form::kLine
+                            ? values::make_global_path(text_)
+                            : values::parse_expression(text_, [&](const values::Expression& variable) {
+                                return read_integer(variable, queries);
+                              });
+      if (!expression && queries.has_missing_answers()) return Bytes();
+      if (!expression) return forward_error(expression);
+      expression_ = std::make_unique<ExpressionRead>(read_, std::move(*expression), form_);
+    }
+    return expression_->read_text(queries).map(
+        [&](std::string&& text) { return select_range(make_bytes(std::move(text)), read_.range); });
+  }
+
+ private:
+  Result<int64_t> read_integer(const values::Expression& variable, QueryContext& queries) {
+    if (const auto known = integers_.find(variable.text); known != integers_.end()) return known->second;
+    if (!variable_) variable_ = std::make_unique<ExpressionRead>(read_, variable, Form::kLeaves);
+    const Result<std::string> text = variable_->read_text(queries);
+    if (!text) return forward_error(text);
+    if (queries.has_missing_answers()) return make_would_block_error();
+    variable_.reset();
+    int64_t integer = 0;
+    if (!absl::SimpleAtoi(*text, &integer)) {
+      return make_error(EINVAL, "the subscript {} is not an integer: {:.80}", quote_json(variable.text),
+                        std::string_view(*text).substr(0, text->find('\n')));
+    }
+    return integers_[variable.text] = integer;
+  }
+
+  const VariableRead read_;
+  const std::string text_;
+  const Form form_;
+  std::map<std::string, int64_t> integers_;
+  std::unique_ptr<ExpressionRead> variable_;  // Of the first that `integers_` lacks.
+  std::unique_ptr<ExpressionRead> expression_;
+};
+
 }  // namespace
 
 Result<Bytes> read_expression(const VariableRead& read, std::string_view text, Form form,
                               QueryContext& queries) {
-  auto expression = form == Form::kLine ? values::make_global_path(text) : values::parse_expression(text);
-  if (!expression) return forward_error(expression);
   queries.require_all_answers();
   return read_until_answered(
       read.process, queries,
-      std::bind_front(&ExpressionRead::read_content,
-                      std::make_shared<ExpressionRead>(read, std::move(*expression), form)));
+      std::bind_front(&FileRead::read_content, std::make_shared<FileRead>(read, text, form)));
 }
 
 }  // namespace tgfs::process

@@ -37,7 +37,9 @@ bool is_interrupt_harmless(const Process& process, const ThreadSnapshot& snapsho
 }  // namespace
 
 std::string read_program_path(const Process& process) {
-  return get_file_path({.path = process.read_link(find_memory_directory(process) + "exe")});
+  const std::string path = process.read_link("exe");
+  return get_file_path(
+      {.path = path.empty() ? process.read_link(find_memory_directory(process) + "exe") : path});
 }
 
 symbols::VariableBinder make_binder(AddressSpace& address_space, pid_t thread_id,

@@ -14,6 +14,8 @@ namespace tgfs::symbols {
 namespace {
 
 constexpr size_t kMaxLineCount = 8192;
+// Each caller that has passed on its own argument costs a round trip.
+constexpr int kMaxCallerCount = 8;
 
 // Returns the rules at the end of the prologue of a function that sets up its frame on only some paths, and
 // has none yet at `address`. Clang describes the saved registers there, and pushes arguments only on an
@@ -139,21 +141,52 @@ bool FrameVariables::is_shown(const unwind::Frame& frame) const {
   return frame.file && !(thread_.hides_frame && thread_.hides_frame(frame));
 }
 
-Result<values::Evaluation> FrameVariables::evaluate(const unwind::Frame& frame, Variable& variable,
-                                                    const ValueRequest& request) {
+ValueContext FrameVariables::make_context(const unwind::Frame& frame) const {
   static const unwind::Registers kNoRegisters;
-  variable.visit_locations([&](VariableLocation& location) {
-    correct_frame_base(thread_.code_map, file_rules_, frame, location);
-    binder_.bind_location(*frame.file, location);
-  });
   // The registers of an inferred caller, and the frame address that leads to it, are not proven.
   const bool is_proven = first_proven_frame_ == nullptr || &frame >= first_proven_frame_;
   const bool has_frame_address = frame.frame_address != 0 && is_proven && &frame != first_proven_frame_;
-  const ValueContext context{
-      {is_proven && frame.registers ? *frame.registers : kNoRegisters, thread_.memory,
-       has_frame_address ? std::optional(frame.frame_address) : std::nullopt},
-      &frame == &thread_.frames.back() ? thread_.vector_registers : std::span<const uint64_t>()};
-  return evaluate_variable(variable, request, context);
+  return {{is_proven && frame.registers ? *frame.registers : kNoRegisters, thread_.memory,
+           has_frame_address ? std::optional(frame.frame_address) : std::nullopt},
+          &frame == &thread_.frames.back() ? thread_.vector_registers : std::span<const uint64_t>()};
+}
+
+VariableLocation FrameVariables::find_entry_value(const unwind::Frame& frame, uint64_t argument_index,
+                                                  int depth) {
+  if (&frame == thread_.frames.data() || depth == kMaxCallerCount) return {};
+  const unwind::Frame& caller = *std::prev(&frame);
+  if (!caller.file) return {.kind = VariableLocation::Kind::kUnsupported};
+  const CallSite own_site = find_call_site(queries_, frame);
+  const CallSite site = find_call_site(queries_, caller);
+  // After a tail call, even one that has come back to this function, the caller's arguments are not its own.
+  if (site.callee != own_site.caller || own_site.may_caller_make_tail_call ||
+      argument_index >= site.register_arguments.size())
+    return {};
+  VariableLocation location = site.register_arguments[argument_index].value;
+  bind_location(caller, location, depth + 1);
+  if (location.kind != VariableLocation::Kind::kValue) return {};
+  const auto value = unwind::evaluate_value(location.expression.operations, make_context(caller).frame);
+  return {.kind = value ? VariableLocation::Kind::kValue : VariableLocation::Kind::kUnsupported,
+          .number = value.value_or(0)};
+}
+
+void FrameVariables::bind_location(const unwind::Frame& frame, VariableLocation& location, int depth) {
+  correct_frame_base(thread_.code_map, file_rules_, frame, location);
+  binder_.bind_location(*frame.file, location);
+  for (Dwarf_Op& operation : location.expression.operations) {
+    if (operation.atom != DW_OP_entry_value) continue;
+    const VariableLocation value = find_entry_value(frame, operation.number, depth);
+    if (value.kind != VariableLocation::Kind::kValue) location.kind = value.kind;
+    operation = {.atom = DW_OP_const8u, .number = value.number};
+  }
+}
+
+Result<values::Evaluation> FrameVariables::evaluate(const unwind::Frame& frame, Variable& variable,
+                                                    const ValueRequest& request) {
+  // `variables` would need further answers for nearly every frame.
+  const int depth = request.form == values::Form::kLine ? kMaxCallerCount : 0;
+  variable.visit_locations([&](VariableLocation& location) { bind_location(frame, location, depth); });
+  return evaluate_variable(variable, request, make_context(frame));
 }
 
 std::string FrameVariables::format_variables(const InterpretedVariables& interpreted) {

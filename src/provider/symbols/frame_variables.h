@@ -41,6 +41,11 @@ class FrameVariables {
 
  private:
   bool is_shown(const unwind::Frame& frame) const;
+  ValueContext make_context(const unwind::Frame& frame) const;
+  // Returns an argument as the caller has passed it, in `number` if the kind is kValue. `depth` counts the
+  // callers that have been asked.
+  VariableLocation find_entry_value(const unwind::Frame& frame, uint64_t argument_index, int depth);
+  void bind_location(const unwind::Frame& frame, VariableLocation& location, int depth);
   Result<values::Evaluation> evaluate(const unwind::Frame& frame, Variable& variable,
                                       const ValueRequest& request);
 

@@ -21,6 +21,7 @@ struct VariableLocation {
 
   Kind kind = Kind::kOptimizedOut;
   // Has no DW_OP_fbreg. DW_OP_addr has a link-time address, and DW_OP_form_tls_address has its operand.
+  // DW_OP_entry_value has the index of an argument.
   EncodedExpression expression;
   uint64_t number = 0;
   std::string bytes;
@@ -145,8 +146,9 @@ struct CallSite {
   std::string caller;
   std::string callee;  // Empty if the call is not described.
   std::vector<CallArgument> register_arguments;
+  bool may_caller_make_tail_call = true;
 
-  TGFS_FIELDS(caller, callee, register_arguments)
+  TGFS_FIELDS(caller, callee, register_arguments, may_caller_make_tail_call)
 };
 
 }  // namespace tgfs::symbols

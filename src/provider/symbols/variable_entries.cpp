@@ -19,6 +19,17 @@ std::optional<uint64_t> find_register(const Dwarf_Op& operation) {
   return std::nullopt;
 }
 
+// Returns the index of the argument that is passed in the register that `attribute` names.
+std::optional<uint8_t> find_argument_index(Dwarf_Attribute* attribute) {
+  Dwarf_Op* operation = nullptr;
+  size_t count = 0;
+  if (attribute == nullptr || dwarf_getlocation(attribute, &operation, &count) != 0 || count != 1)
+    return std::nullopt;
+  const auto& registers = arch::kCallArgumentRegisters;
+  const auto* match = std::ranges::find(registers, find_register(*operation).value_or(UINT64_MAX));
+  return match == registers.end() ? std::nullopt : std::optional<uint8_t>(match - registers.begin());
+}
+
 VariableLocation make_constant(const Dwarf_Block& block) {
   return {.kind = LocationKind::kConstant,
           .bytes = {reinterpret_cast<const char*>(block.data),
@@ -61,8 +72,14 @@ VariableLocation translate_operations(Dwarf_Attribute& attribute, Dwarf_Op* oper
        std::span(operations, location.kind == LocationKind::kValue ? count - 1 : count)) {
     Dwarf_Attribute other;
     switch (operation.atom) {
-      case DW_OP_entry_value:  // Only the caller may still know the value.
-      case DW_OP_GNU_entry_value:
+      case DW_OP_entry_value:
+      case DW_OP_GNU_entry_value: {
+        const auto index = find_argument_index(
+            dwarf_getlocation_attr(&attribute, &operation, &other) == 0 ? &other : nullptr);
+        if (!index) return {};
+        output.push_back({.atom = DW_OP_entry_value, .number = *index});
+        break;
+      }
       case DW_OP_implicit_pointer:
       case DW_OP_GNU_implicit_pointer:
       case DW_OP_GNU_parameter_ref:
@@ -182,28 +199,12 @@ bool is_call_site(Dwarf_Die entry, uint64_t return_address) {
          address == return_address;
 }
 
-// Returns the index of the argument that is passed in the register that `attribute` names.
-std::optional<uint8_t> find_argument_index(Dwarf_Attribute* attribute) {
-  Dwarf_Op* operation = nullptr;
-  size_t count = 0;
-  if (attribute == nullptr || dwarf_getlocation(attribute, &operation, &count) != 0 || count != 1)
-    return std::nullopt;
-  const auto& registers = arch::kCallArgumentRegisters;
-  const auto* match = std::ranges::find(registers, find_register(*operation).value_or(UINT64_MAX));
-  return match == registers.end() ? std::nullopt : std::optional<uint8_t>(match - registers.begin());
-}
-
 CallArgument read_call_argument(Dwarf_Attribute& attribute, Dwarf_Die* function, uint64_t address) {
   CallArgument argument{read_expression(attribute, function, address)};
   if (argument.value.kind == LocationKind::kAddress) argument.value.kind = LocationKind::kValue;
-  Dwarf_Op* operation = nullptr;
-  size_t count = 0;
-  Dwarf_Attribute operand;
-  if (dwarf_getlocation(&attribute, &operation, &count) == 0 && count == 1 &&
-      (operation->atom == DW_OP_entry_value || operation->atom == DW_OP_GNU_entry_value) &&
-      dwarf_getlocation_attr(&attribute, operation, &operand) == 0) {
-    argument.parameter_index = find_argument_index(&operand);
-  }
+  const unwind::Expression& operations = argument.value.expression.operations;
+  if (operations.size() == 1 && operations.front().atom == DW_OP_entry_value)
+    argument.parameter_index = operations.front().number;
   return argument;
 }
 
@@ -220,6 +221,22 @@ std::vector<CallArgument> read_register_arguments(Dwarf_Die call_site, Dwarf_Die
   return arguments;
 }
 
+bool has_any_attribute(Dwarf_Die entry, std::initializer_list<unsigned> names) {
+  return std::ranges::any_of(names, [&](unsigned name) { return dwarf_hasattr(&entry, name) != 0; });
+}
+
+bool has_tail_call(Dwarf_Die scope, int depth = 0) {
+  return depth > kMaxEntryDepth || has_any_attribute(scope, {DW_AT_call_tail_call, DW_AT_GNU_tail_call}) ||
+         std::ranges::any_of(list_children(scope),
+                             [&](Dwarf_Die child) { return has_tail_call(child, depth + 1); });
+}
+
+bool may_make_tail_call(Dwarf_Die function) {
+  return !has_any_attribute(function, {DW_AT_call_all_calls, DW_AT_call_all_tail_calls,
+                                       DW_AT_GNU_all_call_sites, DW_AT_GNU_all_tail_call_sites}) ||
+         has_tail_call(function);
+}
+
 }  // namespace
 
 std::string_view get_linkage_name(Dwarf_Die entry) {
@@ -228,19 +245,25 @@ std::string_view get_linkage_name(Dwarf_Die entry) {
 }
 
 CallSite describe_call_site(std::span<Dwarf_Die> scopes, uint64_t address) {
+  CallSite site;
   Dwarf_Die* function = nullptr;
   for (Dwarf_Die& scope : scopes) {
-    if (dwarf_tag(&scope) == DW_TAG_subprogram) function = &scope;
+    if (dwarf_tag(&scope) == DW_TAG_subprogram) {
+      function = &scope;
+      site = {.caller = std::string(get_linkage_name(scope)),
+              .may_caller_make_tail_call = may_make_tail_call(scope)};
+    }
     for (const Dwarf_Die& entry : list_children(scope)) {
       if (!is_call_site(entry, address + 1)) continue;
       auto callee = find_reference(entry, DW_AT_call_origin);
       if (!callee) callee = find_reference(entry, DW_AT_abstract_origin);
-      if (!callee || function == nullptr) return {};
-      return {std::string(get_linkage_name(*function)), std::string(get_linkage_name(*callee)),
-              read_register_arguments(entry, function, address)};
+      if (!callee || function == nullptr) return site;
+      site.callee = get_linkage_name(*callee);
+      site.register_arguments = read_register_arguments(entry, function, address);
+      return site;
     }
   }
-  return {};
+  return site;
 }
 
 VariableLocation read_location(Dwarf_Die variable, const FrameScope& scope) {

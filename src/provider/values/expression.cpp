@@ -13,7 +13,10 @@
 namespace tgfs::values {
 namespace {
 
+using Wide = __int128_t;
+
 constexpr size_t kMaxExpressionBytes = 1024;
+constexpr size_t kMaxVariableCount = 16;
 // No sum or difference of two subscripts overflows.
 constexpr int64_t kMaxSubscript = int64_t{1} << 61;
 
@@ -22,16 +25,20 @@ bool is_name_character(char character) {
   return absl::ascii_isalnum(byte) || byte == '_' || byte == '$' || byte >= 0x80;
 }
 
-// Each method returns false at an error, and sets `expectation_`.
+// Each method returns false at an error, and sets `expectation_` or `error_`.
 class Parser {
  public:
-  explicit Parser(std::string_view text) : rest_(text) { expression_.text = text; }
+  Parser(std::string_view text, IntegerReader read_integer)
+      : text_(text), rest_(text), read_integer_(read_integer) {
+    expression_.text = text;
+  }
 
   Result<Expression> parse() && {
     if (parse_unary() && (skip_spaces().empty() || fail("`.NAME`, `[INDEX]` or `(INDEX)`")))
       return std::move(expression_);
-    return make_error(EINVAL, "{} is not an expression: expected {} at offset {}",
-                      quote_json(expression_.text), expectation_, expression_.text.size() - rest_.size());
+    if (error_) return tl::unexpected(*error_);
+    return make_error(EINVAL, "{} is not an expression: expected {} at offset {}", quote_json(text_),
+                      expectation_, text_.size() - rest_.size());
   }
 
  private:
@@ -50,7 +57,6 @@ class Parser {
     return consume_prefix(rest_, token);
   }
 
-  // NOLINTNEXTLINE(misc-no-recursion): each call consumes a character.
   bool parse_unary() {
     if (consume("*")) {
       const bool is_valid = parse_unary();
@@ -65,7 +71,7 @@ class Parser {
 
   bool parse_suffixes() {
     for (bool is_valid = true; is_valid;) {
-      if (consume(".") || consume("->") || consume("::") || consume("%")) {
+      if (consume(".") || consume("->") || (subscript_depth_ == 0 && consume("::")) || consume("%")) {
         is_valid = parse_name();
       } else if (consume("[")) {
         is_valid =
@@ -103,24 +109,72 @@ class Parser {
     return true;
   }
 
-  // Consumes nothing if no integer within kMaxSubscript follows.
-  std::optional<int64_t> parse_integer() {
-    skip_spaces();
-    int64_t value = 0;
-    const auto [end, error] = std::from_chars(rest_.begin(), rest_.end(), value);
-    if (error != std::errc() || value > kMaxSubscript || value < -kMaxSubscript) return std::nullopt;
-    rest_.remove_prefix(end - rest_.begin());
-    return value;
+  bool parse_variable(Wide& value) {
+    if (++variable_count_ > kMaxVariableCount) return fail("at most 16 variables in subscripts");
+    const std::string_view start = rest_;
+    Expression outer = std::exchange(expression_, {});
+    const bool is_valid = parse_unary();
+    Expression variable = std::exchange(expression_, std::move(outer));
+    if (!is_valid) return false;
+    variable.text = trim_text(start.substr(0, start.size() - rest_.size()));
+    const Result<int64_t> integer = read_integer_(variable);
+    if (!integer) error_ = integer.error();
+    value = integer.value_or(0);
+    return integer.has_value();
+  }
+
+  bool check_range(Wide value) {
+    return (value <= kMaxSubscript && value >= -kMaxSubscript) || fail("a smaller integer");
+  }
+
+  bool parse_factor(Wide& value) {
+    if (consume("-")) return parse_factor(value) && check_range(value = -value);
+    if (consume("(")) return parse_sum(value) && (consume(")") || fail("`)`"));
+    if (rest_.empty() || !(is_name_character(rest_.front()) || rest_.starts_with('*')))
+      return fail("an integer or a slice");
+    if (!is_digit(rest_.front())) return parse_variable(value) && check_range(value);
+    int64_t literal = INT64_MAX;
+    rest_.remove_prefix(std::from_chars(rest_.begin(), rest_.end(), literal).ptr - rest_.begin());
+    return check_range(value = literal);
+  }
+
+  bool parse_product(Wide& value) {
+    bool is_valid = parse_factor(value);
+    for (Wide factor = 0; is_valid && consume("*");)
+      is_valid = parse_factor(factor) && check_range(value *= factor);
+    return is_valid;
+  }
+
+  // parse_factor consumes a minus sign.
+  bool parse_sum(Wide& value) {
+    bool is_valid = parse_product(value);
+    for (Wide term = 0; is_valid && (consume("+") || rest_.starts_with('-'));)
+      is_valid = parse_product(term) && check_range(value += term);
+    return is_valid;
+  }
+
+  // Leaves `bound` empty if the slice omits it.
+  bool parse_bound(std::optional<int64_t>& bound) {
+    if (skip_spaces().find_first_of(":,])") == 0) return true;
+    Wide value = 0;
+    ++subscript_depth_;
+    const bool is_valid = parse_sum(value);
+    --subscript_depth_;
+    bound = static_cast<int64_t>(value);
+    return is_valid;
   }
 
   bool parse_subscripts(bool includes_limit) {
     Step step{Step::Kind::kSubscripts};
     do {
-      Subscript subscript{
-          .first = parse_integer(), .is_slice = consume(":"), .includes_limit = includes_limit};
+      Subscript subscript{.includes_limit = includes_limit};
+      std::optional<int64_t> index_step;
+      if (!parse_bound(subscript.first)) return false;
+      subscript.is_slice = consume(":");
       if (!subscript.first && !subscript.is_slice) return fail("an integer or a slice");
-      if (subscript.is_slice) subscript.limit = parse_integer();
-      if (subscript.is_slice && consume(":")) subscript.step = parse_integer().value_or(1);
+      if (subscript.is_slice && (!parse_bound(subscript.limit) || (consume(":") && !parse_bound(index_step))))
+        return false;
+      subscript.step = index_step.value_or(1);
       if (subscript.step == 0) return fail("a step other than 0");
       step.subscripts.push_back(subscript);
     } while (consume(","));
@@ -128,9 +182,14 @@ class Parser {
     return true;
   }
 
+  const std::string_view text_;
   std::string_view rest_;
+  const IntegerReader read_integer_;
   std::string_view expectation_;
+  std::optional<Error> error_;
   Expression expression_;
+  int subscript_depth_ = 0;  // Within a subscript, `::` belongs to a slice.
+  size_t variable_count_ = 0;
 };
 
 }  // namespace
@@ -140,10 +199,10 @@ size_t Expression::count_leading_names() const {
          steps.begin();
 }
 
-Result<Expression> parse_expression(std::string_view text) {
+Result<Expression> parse_expression(std::string_view text, IntegerReader read_integer) {
   if (text.size() > kMaxExpressionBytes)
     return make_error(ENAMETOOLONG, "an expression has at most {} bytes", kMaxExpressionBytes);
-  return Parser(text).parse();
+  return Parser(text, read_integer).parse();
 }
 
 size_t match_local_name(const Expression& expression, std::string_view qualified_name, bool ignores_case) {

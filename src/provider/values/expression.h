@@ -1,6 +1,8 @@
 // The expressions that name the files of `values/` and `summaries/`, in any source language.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -40,8 +42,11 @@ struct Expression {
   size_t count_leading_names() const;
 };
 
+// Returns the value of a variable in a subscript, such as `n` in `p[0:n-1]`.
+using IntegerReader = absl::FunctionRef<Result<int64_t>(const Expression&)>;
+
 // Returns EINVAL with the offset of the error. `::`, `->` and `%` mean the same as a dot.
-Result<Expression> parse_expression(std::string_view text);
+Result<Expression> parse_expression(std::string_view text, IntegerReader read_integer);
 
 // Returns how many leading names of `expression` select the local variable `qualified_name`, or 0. The names
 // may omit its outer scopes, or all.

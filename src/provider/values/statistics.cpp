@@ -42,7 +42,9 @@ Extremes<Number> find_extremes(std::string_view bytes) {
   // NOLINTBEGIN(modernize-avoid-c-arrays, misc-redundant-expression): a template would drop the attribute.
   Vector mins[kVectorCount];
   Vector maxes[kVectorCount];
-  decltype(Vector() != Vector()) nan_mask{};
+  // GCC would handle a mask with lanes of 64 bits in scalar registers.
+  using Mask [[gnu::vector_size(16)]] = int32_t;
+  Mask nan_mask{};
   for (size_t index = 0; index < kVectorCount; ++index) {
     mins[index] = Vector() + result.min;
     maxes[index] = Vector() + result.max;
@@ -54,15 +56,15 @@ Extremes<Number> find_extremes(std::string_view bytes) {
       std::memcpy(&vector, &bytes[index * sizeof vector], sizeof vector);
       mins[index] = vector < mins[index] ? vector : mins[index];
       maxes[index] = vector > maxes[index] ? vector : maxes[index];
-      if constexpr (std::is_floating_point_v<Number>) nan_mask |= vector != vector;
+      if constexpr (std::is_floating_point_v<Number>) nan_mask |= reinterpret_cast<Mask>(vector != vector);
     }
   }
   // NOLINTEND(modernize-avoid-c-arrays, misc-redundant-expression)
   for (size_t lane = 0; lane < sizeof(Vector) / sizeof(Number); ++lane) {
     for (size_t index = 0; index < kVectorCount; ++index)
       result.add_range(mins[index][lane], maxes[index][lane]);
-    result.has_nan |= nan_mask[lane] != 0;
   }
+  result.has_nan = (nan_mask[0] | nan_mask[1] | nan_mask[2] | nan_mask[3]) != 0;
   for (; !bytes.empty(); bytes.remove_prefix(sizeof(Number))) {
     const auto number = load_value<Number>(bytes.data());
     result.add_range(number, number);

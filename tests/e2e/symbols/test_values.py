@@ -45,6 +45,8 @@ def test_values_of_cpp(hosts, tmp_path, compiler):
             "threads/1/values/grid.missing": "!has no part",
             "threads/1/values/table[1]": "[0]: 3; [1]: 4; [2]: 5",
             "threads/1/values/table[:,2]": "[0]: 2; [1]: 5",
+            "threads/1/values/table[length-1][count-depth+4]": "5",
+            "threads/1/values/table[grid.name]": '!the subscript "grid.name" is not an integer: "coarse"',
             "threads/1/values/count": "9",
             "threads/1/values/relax.count": "9",
             "threads/1/values/::count": "8",
@@ -99,7 +101,7 @@ def test_values_of_fortran(hosts, tmp_path):
             "values/u(-2,1)": "!index -2 is outside of the bounds -1 to 198",
             "values/row": "(1): 0; (2): 5; (3): 0",
             "values/block": "(0,1): 0; (1,1): 0; (0,2): 0; (1,2): 0",
-            "values/tail(1:2)": "(1): 0; (2): 5",
+            "values/tail(n:2*n)": "(1): 0; (2): 5",
             "values/tail": "!the length of the array is unknown",
             "values/advance.mode": '"fast"',
             "summaries/u": "type: real(kind=8); shape: [200, 300]; count: 60000; min: 0; max: 5; "
@@ -143,3 +145,23 @@ def test_sleep_that_would_start_again_is_not_interrupted(hosts, tmp_path):
     switch_counts = [rank.num_ctx_switches() for rank in ranks]
     assert hosts.session.run("read", "jobs/solver/1/values/step").stdout in ("3\n", "<unavailable>\n")
     assert [rank.num_ctx_switches() for rank in ranks] == switch_counts
+
+
+def test_argument_that_only_its_caller_knows(hosts, tmp_path):
+    (tmp_path / "main.c").write_text("""
+        #include <unistd.h>
+        #define FUNCTION __attribute__((noinline, weak)) int
+        volatile int sink;
+        FUNCTION even(int count);
+        FUNCTION wait_for_halo(int* neighbors) { sink = *neighbors; return pause() + 1; }
+        FUNCTION exchange(int* sides) { return wait_for_halo(sides) + 1; }
+        FUNCTION odd(int count) { return even(count - 1); }
+        FUNCTION even(int count) {
+          static int neighbors[2] = {4, 5};
+          return count > 0 ? odd(count - 1) : exchange(neighbors) + 1;
+        }
+        int main(void) { return even(6) + 1; }""")
+    hosts.start_hosts([build_solver(tmp_path, "gcc -O2 -g -o solver main.c")])
+    check_files(hosts, {"values/wait_for_halo.neighbors[1]": "5"})
+    # The call in `main` has passed 6, but tail calls have replaced that frame.
+    assert hosts.session.run("read", "jobs/solver/1/values/even.count").stdout in ("0\n", "<optimized out>\n")

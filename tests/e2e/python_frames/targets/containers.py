@@ -64,6 +64,7 @@ counts = array.array("h", [5, -6, 7])
 packet = bytearray(b"ab")
 options = Options()
 step = 1
+stride = 3
 large = list(range(20000))
 expected = {
     "values/queue[-1]": [str(queue[-1])],
@@ -76,6 +77,7 @@ expected = {
     "values/packet[1]": ["98"],
     "values/options": ["parent: <Options>", "rate: 0.5", "sizes[0]: 1", "sizes[1]: 2"],
     "values/step": ["1"],
+    "threads/1/values/large[step*stride]": ["6"],
     "threads/1/values/step": ["2"],
     "threads/1/values/wait.step": ["2"],
     "threads/1/values/::step": ["1"],

@@ -19,6 +19,14 @@ class OwnMemory final : public unwind::Memory {
   }
 };
 
+// The value of a variable is the length of its text.
+Result<Expression> parse_text(std::string_view text) {
+  return parse_expression(text, [](const Expression& variable) -> Result<int64_t> {
+    if (variable.text == "missing") return make_error(ENOENT, "no such variable");
+    return variable.text.size();
+  });
+}
+
 std::string summarize_view(const ArrayView& view, NumberType type = {Kind::kFloat, sizeof(double)}) {
   OwnMemory memory;
   return summarize_array({.number = type, .parts = {{.view = view}}}, make_range_reader(memory)).value();
@@ -27,8 +35,8 @@ std::string summarize_view(const ArrayView& view, NumberType type = {Kind::kFloa
 // Returns the indexes that `subscripts` select from 10 elements, or the error.
 std::string select_indexes(const std::string& subscripts, Notation notation, int64_t first_index = 0) {
   ArrayView view{0, {{10, 1, first_index}}};
-  const Status status = apply_subscript(
-      view, parse_expression("a" + subscripts).value().steps.at(1).subscripts.at(0), notation);
+  const Status status =
+      apply_subscript(view, parse_text("a" + subscripts).value().steps.at(1).subscripts.at(0), notation);
   if (!status) return std::string(get_error_name(status.error().code));
   std::vector<int64_t> indexes;
   visit_elements(view, notation, [&](const std::string& /*text*/, uint64_t address) {
@@ -39,25 +47,31 @@ std::string select_indexes(const std::string& subscripts, Notation notation, int
 }
 
 TEST(ExpressionTest, AcceptsEachLanguagesSpelling) {
-  const auto expected = parse_expression("m.grid.next.level").value().steps;
+  const auto expected = parse_text("m.grid.next.level").value().steps;
   for (const char* text : {"m::grid->next->level", "m.grid%next%level", " ( m.grid . next).level "})
-    EXPECT_EQ(parse_expression(text).value().steps, expected) << text;
-  EXPECT_EQ(parse_expression("*p[1]").value().steps.back().kind, Step::Kind::kDereference);
-  EXPECT_EQ(parse_expression("(*p)[1]").value().steps.back().kind, Step::Kind::kSubscripts);
-  EXPECT_EQ(parse_expression("d['a.\"]']").value().steps.back().text, "a.\"]");
-  EXPECT_EQ(parse_expression("Pool<std::pair<int, int> >::size").value().steps.size(), 2);
+    EXPECT_EQ(parse_text(text).value().steps, expected) << text;
+  EXPECT_EQ(parse_text("*p[1]").value().steps.back().kind, Step::Kind::kDereference);
+  EXPECT_EQ(parse_text("(*p)[1]").value().steps.back().kind, Step::Kind::kSubscripts);
+  EXPECT_EQ(parse_text("d['a.\"]']").value().steps.back().text, "a.\"]");
+  EXPECT_EQ(parse_text("Pool<std::pair<int, int> >::size").value().steps.size(), 2);
 }
 
-TEST(ExpressionTest, RefusesCallsArithmeticAndBadSubscripts) {
-  for (const char* text : {"", "f()", "a+1", "a[i]", "a[1", "a[]", "a[::0]", "a.", "1", "(a", "d['k]",
-                           "a[1]b", "a[99999999999999999999]"})
-    EXPECT_EQ(parse_expression(text).error().code, EINVAL) << text;
-  EXPECT_EQ(parse_expression(std::string(100000, '(')).error().code, ENAMETOOLONG);
+TEST(ExpressionTest, RefusesCallsAndBadSubscripts) {
+  for (const char* text : {"", "f()", "a+1", "a[1+]", "a[1", "a[]", "a[::0]", "a.", "1", "(a", "d['k]",
+                           "a[1]b", "a[99999999999999999999]", "a[4000000000*4000000000]"})
+    EXPECT_EQ(parse_text(text).error().code, EINVAL) << text;
+  EXPECT_EQ(parse_text(std::string(100000, '(')).error().code, ENAMETOOLONG);
+}
+
+TEST(ExpressionTest, ComputesSubscriptsFromVariables) {
+  EXPECT_EQ(parse_text("a[g->n - 1 - 2*-i, nx::(i+1)*2, b[i]:]").value().steps,
+            parse_text("a[5,2::4,4:]").value().steps);
+  EXPECT_EQ(parse_text("a[1:missing]").error().code, ENOENT);
 }
 
 TEST(ExpressionTest, MatchesLocalWithOrWithoutItsScopes) {
   const auto match = [](const char* text) {
-    return match_local_name(parse_expression(text).value(), "ocean.relax.grid", false);
+    return match_local_name(parse_text(text).value(), "ocean.relax.grid", false);
   };
   EXPECT_EQ(match("grid.level"), 1);
   EXPECT_EQ(match("relax.grid[0]"), 2);
