@@ -36,7 +36,11 @@ static void* communicate(void* argument) {
   struct grid grid = {world_rank,
                       {(world_rank + world_size - 1) % world_size, (world_rank + 1) % world_size},
                       calloc(kCellCount, sizeof(double))};
-  if (world_rank == 1) grid.neighbors[1] = 3;  // The bug.
+  if (world_rank == 1) {
+    grid.neighbors[1] = 3;  // The bug.
+    puts("started");
+    fflush(stdout);
+  }
   exchange_halo(&grid);
   for (;;) pthread_barrier_wait(&step_barrier);
   return argument;
@@ -53,8 +57,6 @@ int main(int argument_count, char** arguments) {
   MPI_Comm_rank(MPI_COMM_WORLD, &world_rank);
   MPI_Comm_size(MPI_COMM_WORLD, &world_size);
   MPI_Barrier(MPI_COMM_WORLD);
-  if (world_rank == 0) puts("started");
-  fflush(stdout);
   pthread_barrier_wait(&step_barrier);
   pthread_barrier_wait(&step_barrier);
   MPI_Barrier(MPI_COMM_WORLD);

@@ -134,7 +134,8 @@ class ExpressionRead {
                                               : expression_;
     const symbols::ValueRequest request{form_, expression.steps};
     const auto variable = symbols::find_bound_global(
-        queries, make_binder(*address_space, read_.thread.id),
+        queries,
+        make_binder(*address_space, read_.thread.id, thread_ ? thread_->get_thread_pointer() : std::nullopt),
         address_space->list_files([](std::string_view /*path*/) { return true; }),
         read_program_path(*read_.process), make_variable_path(request), expression.text);
     if (!variable && variable.error().code == ENOENT && !expression.is_global)

@@ -37,6 +37,9 @@ class ThreadVariables {
   // Whether the last call has needed more memory than a capture copies.
   bool is_copy_full() const { return copy_.is_full(); }
   bool is_stack_complete() const { return thread_ && thread_->stack.is_complete; }
+  std::optional<uint64_t> get_thread_pointer() const {
+    return thread_ ? thread_->snapshot.thread_pointer : std::nullopt;
+  }
   void discard_capture() { thread_.reset(); }
   // Linux shows few registers of a sleeping thread. If an interrupt cannot change its system call, makes the
   // next capture interrupt it, and returns true.

@@ -1,5 +1,7 @@
 #include "provider/python/expression_value.h"
 
+#include <absl/strings/escaping.h>
+
 #include <algorithm>
 
 #include "base/common/text.h"
@@ -51,7 +53,9 @@ class Evaluator {
     if (const auto* object = std::get_if<uint64_t>(&operand)) {
       if (form_ == Form::kLine)
         return escape_control_characters(format_value(read_value(reader_, *object))) + '\n';
-      if (auto array = find_array(reader_, *object)) return format_array(std::move(*array));
+      const bool is_text = form_ == Form::kLeaves && is_short_bytes(*object, read_value(reader_, *object));
+      if (auto array = is_text ? std::nullopt : find_array(reader_, *object))
+        return format_array(std::move(*array));
       const auto sequence = Sequence::open(reader_, *object);
       if (form_ == Form::kSummary && sequence) return summarize_items({*sequence});
       if (form_ == Form::kSummary) {
@@ -186,11 +190,20 @@ class Evaluator {
     });
   }
 
+  bool is_short_bytes(uint64_t object, const Value& value) {
+    return value.kind == Value::Kind::kSized && value.integer <= kMaxStringLength &&
+           reader_.read_type(object).is_builtin("bytes");
+  }
+
   std::string format_leaf(uint64_t object, const Value& value) {
     if (value.kind == Value::Kind::kSized && value.integer <= kMaxStringLength &&
         reader_.read_type(object).is_builtin("str")) {
       const std::string text = reader_.read_string(object, kMaxStringLength);
       if (!reader_.take_failure()) return quote_json(text);
+    }
+    if (is_short_bytes(object, value)) {
+      const std::string bytes = reader_.read_bytes_object(object);
+      if (!reader_.take_failure()) return fmt::format("b\"{}\"", absl::CHexEscape(bytes));
     }
     if (value.kind != Value::Kind::kOther) return format_value(value);
     if (auto text = format_scalar(reader_, object)) return *text;

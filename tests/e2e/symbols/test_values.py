@@ -24,7 +24,9 @@ def check_files(hosts, expected):
 @pytest.mark.parametrize("compiler", ["g++", "clang++ -fstandalone-debug -Wno-vla"])
 def test_values_of_cpp(hosts, tmp_path, compiler):
     script = f"""echo '{PLUGIN}' | gcc -g -shared -fPIC -o libplugin.so -xc -
-        {compiler} -std=c++20 -g -pthread -o solver {SOURCES}/containers.cpp -Wl,-rpath,{tmp_path}"""
+        echo '__thread int first = 29, calls = 30;' | gcc -g -shared -fPIC -o liblinked.so -xc -
+        {compiler} -std=c++20 -g -pthread -o solver {SOURCES}/containers.cpp \
+          -Wl,-rpath,{tmp_path},--no-as-needed -L. -llinked"""
     hosts.start_hosts([build_solver(tmp_path, script)])
     if (
         platform.machine() != "x86_64"
@@ -52,6 +54,7 @@ def test_values_of_cpp(hosts, tmp_path, compiler):
             "threads/1/values/::count": "8",
             "values/count": "8",
             "values/grid": "!no frame of the thread has such a variable",
+            "threads/1/values/calls": "30",
             "threads/1/values/visits": "21",
             "values/visits": "<unavailable>",  # The main thread has not allocated its copy.
             "values/ragged": "[0][0]: 1; [0][1]: 2; [1]: <int[], length 0>; [2][0]: -3",

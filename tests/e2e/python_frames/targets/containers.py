@@ -62,6 +62,7 @@ cycle = [1]
 cycle.append(cycle)
 counts = array.array("h", [5, -6, 7])
 packet = bytearray(b"ab")
+header = b"go\0"
 options = Options()
 step = 1
 stride = 3
@@ -74,6 +75,8 @@ expected = {
     "values/members": ['{}: "a"', '{}: "b"', "{}: 3"],
     "values/cycle": ["[0]: 1", "[1]: <list, length 2>"],
     "values/counts[1:]": ["[1]: -6", "[2]: 7"],
+    "values/header": [r'b"go\x00"'],
+    "values/header[1]": ["111"],
     "values/packet[1]": ["98"],
     "values/options": ["parent: <Options>", "rate: 0.5", "sizes[0]: 1", "sizes[1]: 2"],
     "values/step": ["1"],
