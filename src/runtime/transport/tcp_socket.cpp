@@ -1,14 +1,18 @@
 #include "runtime/transport/tcp_socket.h"
 
-#include <netinet/tcp.h>
+#include <linux/tcp.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
 #include <array>
 #include <climits>
 
 namespace tgfs {
 namespace {
 
+// <netinet/tcp.h> has these states, but an older struct tcp_info.
+constexpr int kEstablishedState = 1;
+constexpr int kSynSentState = 2;
 // Keepalive only releases the links of vanished hosts. The overlay's heartbeats detect failures.
 constexpr int kKeepaliveIdleSeconds = 120;
 constexpr int kDeferAcceptSeconds = 30;
@@ -87,12 +91,12 @@ TcpStatus get_tcp_status(int socket) {
   tcp_info info{};
   socklen_t size = sizeof info;
   getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return {.is_established = info.tcpi_state == TCP_ESTABLISHED,
-          .is_awaiting_host = info.tcpi_state == TCP_SYN_SENT || info.tcpi_retransmits > 0,
+  return {.is_established = info.tcpi_state == kEstablishedState,
+          .is_awaiting_host = info.tcpi_state == kSynSentState || info.tcpi_retransmits > 0,
           .has_packets_in_flight = info.tcpi_unacked > 0 || info.tcpi_probes > 1,
           .is_sending =
               info.tcpi_unacked > 0 || std::chrono::milliseconds(info.tcpi_last_data_sent) < kMaxPacingDelay,
-          .round_trip_time = std::chrono::microseconds(info.tcpi_rtt),
+          .round_trip_time = std::chrono::microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt)),
           .send_idle_time = std::chrono::milliseconds(info.tcpi_last_data_sent),
           .receive_idle_time = std::chrono::milliseconds(info.tcpi_last_data_recv),
           .acknowledgment_idle_time = std::chrono::milliseconds(info.tcpi_last_ack_recv),
