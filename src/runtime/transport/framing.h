@@ -18,6 +18,7 @@ enum class FrameType : uint8_t {
   kMessage,
   kBulkChunk,        // The chunks of a link form a second byte stream, with the frames of its bulk messages.
   kDatagramAddress,  // The first frame of the connecting end: HOST:PORT of its UDP socket.
+  kReceiveOffset,    // Precedes each other frame: StreamSocket::get_receive_offset, in 8 little-endian bytes.
 };
 
 // Returns EMSGSIZE above kMaxMessageBytes.

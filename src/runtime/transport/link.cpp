@@ -1,9 +1,11 @@
 #include "runtime/transport/link.h"
 
 #include <absl/container/fixed_array.h>
+#include <endian.h>
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "runtime/transport/tcp_socket.h"
 #include "runtime/transport/unsent_bytes.h"
@@ -13,6 +15,9 @@ namespace {
 
 // Bounds how long the bulk messages of all links keep the event loop from other work.
 constexpr int kMaxChunksPerEvent = 2;
+
+using OffsetBytes = std::array<char, sizeof(uint64_t)>;
+constexpr size_t kFrameOverheadBytes = 2 * kFrameHeaderBytes + sizeof(OffsetBytes);
 
 }  // namespace
 
@@ -61,7 +66,7 @@ void Link::send_bulk_message(std::string_view message) {
 
 // A chunk fills one record.
 void Link::send_bulk_chunk() {
-  constexpr size_t kMaxChunkBytes = kMaxPlaintextBytes - kFrameHeaderBytes;
+  constexpr size_t kMaxChunkBytes = kMaxPlaintextBytes - kFrameOverheadBytes;
   std::string chunk;
   chunk.reserve(kMaxChunkBytes);
   while (!bulk_queue_.empty() && chunk.size() < kMaxChunkBytes) {
@@ -79,10 +84,12 @@ void Link::send_bulk_chunk() {
 void Link::send_frame(FrameType type, std::string_view message) {
   // The header shares a record with the start of the message. A larger buffer on the stack would move
   // libssl's frames to cold pages.
-  absl::FixedArray<char, 1024> record(
-      std::min(announcement_.size() + kFrameHeaderBytes + message.size(), kMaxPlaintextBytes));
+  absl::FixedArray<char, 1024> record(std::min(announcement_.size() + kFrameOverheadBytes + message.size(), kMaxPlaintextBytes));
   char* end = std::ranges::copy(announcement_, record.begin()).out;
   announcement_.clear();
+  const uint64_t receive_offset = stream_ ? stream_->get_socket().get_receive_offset() : 0;
+  end = std::ranges::copy(encode_frame_header(sizeof(OffsetBytes), FrameType::kReceiveOffset), end).out;
+  end = std::ranges::copy(std::bit_cast<OffsetBytes>(htole64(receive_offset)), end).out;
   end = std::ranges::copy(encode_frame_header(message.size(), type), end).out;
   const size_t copied_size = message.copy(end, record.end() - end);
   send_bytes({record.data(), record.size()});
@@ -139,6 +146,10 @@ void Link::deliver_messages(FrameDecoder& decoder, std::string_view input) {
     const FrameType type = decoder.get_frame_type();
     if (type == FrameType::kMessage) {
       observer_.handle_message(id_, **message);
+    } else if (type == FrameType::kReceiveOffset && (*message)->size() == sizeof(OffsetBytes)) {
+      OffsetBytes bytes{};
+      (*message)->copy(bytes.data(), bytes.size());
+      stream_->get_socket().record_delivery(le64toh(std::bit_cast<uint64_t>(bytes)));
     } else if (type == FrameType::kDatagramAddress) {
       datagram_address_ = **message;
     } else if (type == FrameType::kBulkChunk && &decoder == &decoder_) {

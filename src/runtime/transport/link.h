@@ -103,7 +103,7 @@ class Link : public std::enable_shared_from_this<Link> {
   bool is_open_ = true;
   bool is_finishing_output_ = false;
   bool has_write_failed_ = false;
-  Duration round_trip_time_{};  // Of the handshake. Later values include delayed acknowledgments.
+  Duration round_trip_time_{};  // Of the handshake.
   std::optional<TlsStream> stream_;
   FrameDecoder decoder_{config_.replace_message};
   std::list<Bytes> send_queue_;

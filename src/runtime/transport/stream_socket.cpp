@@ -61,13 +61,14 @@ ssize_t StreamSocket::send_bytes(std::string_view data) {
   if (size <= 0) return size;
   send_offset_ += size;
   output_.append(data.data(), size);
-  if (output_.size() >= kMinTrimmedBytes) trim_output();
+  if (output_.size() >= kMinTrimmedBytes) trim_output(std::min<uint64_t>(send_offset_ - get_acknowledged_offset(), kMaxCopiedBytes));
   return size;
 }
 
-// Moves at most as many bytes as it drops.
-void StreamSocket::trim_output() {
-  const size_t size = std::min<uint64_t>(send_offset_ - get_acknowledged_offset(), kMaxCopiedBytes);
+void StreamSocket::record_delivery(uint64_t offset) { trim_output(send_offset_ - offset); }
+
+// Keeps the last `size` bytes. Moves at most as many bytes as it drops.
+void StreamSocket::trim_output(uint64_t size) {
   if (size > output_.size() / 2) return;
   output_.erase(0, output_.size() - size);
   if (output_.capacity() > 4 * std::max(size, kMinTrimmedBytes)) output_.shrink_to_fit();

@@ -33,6 +33,8 @@ class StreamSocket {
   uint64_t get_receive_offset() const { return receive_offset_; }
   // Asks the kernel how much of the output the peer's host has acknowledged.
   uint64_t get_acknowledged_offset() const;
+  // The peer has received the output before `offset`, which thus needs no copy.
+  void record_delivery(uint64_t offset);
 
   // Returns the output from `offset` on, or nothing if its copy is gone. Valid until `send_bytes`.
   std::string_view get_output(uint64_t offset) const;
@@ -42,7 +44,7 @@ class StreamSocket {
   bool has_inserted_input() const { return !inserted_input_.empty(); }
 
  private:
-  void trim_output();
+  void trim_output(uint64_t size);
 
   FileDescriptor descriptor_;
   uint64_t send_offset_ = 0;
