@@ -84,7 +84,8 @@ void Link::send_bulk_chunk() {
 void Link::send_frame(FrameType type, std::string_view message) {
   // The header shares a record with the start of the message. A larger buffer on the stack would move
   // libssl's frames to cold pages.
-  absl::FixedArray<char, 1024> record(std::min(announcement_.size() + kFrameOverheadBytes + message.size(), kMaxPlaintextBytes));
+  absl::FixedArray<char, 1024> record(
+      std::min(announcement_.size() + kFrameOverheadBytes + message.size(), kMaxPlaintextBytes));
   char* end = std::ranges::copy(announcement_, record.begin()).out;
   announcement_.clear();
   const uint64_t receive_offset = stream_ ? stream_->get_socket().get_receive_offset() : 0;

@@ -61,7 +61,8 @@ ssize_t StreamSocket::send_bytes(std::string_view data) {
   if (size <= 0) return size;
   send_offset_ += size;
   output_.append(data.data(), size);
-  if (output_.size() >= kMinTrimmedBytes) trim_output(std::min<uint64_t>(send_offset_ - get_acknowledged_offset(), kMaxCopiedBytes));
+  if (output_.size() >= kMinTrimmedBytes)
+    trim_output(std::min<uint64_t>(send_offset_ - get_acknowledged_offset(), kMaxCopiedBytes));
   return size;
 }
 

@@ -28,7 +28,7 @@ struct TcpStatus {
   bool is_established = false;
   bool is_awaiting_host = false;       // For the answer to its SYN, or retransmitting after a timeout.
   bool has_packets_in_flight = false;  // Data, or repeated probes of a closed window.
-  bool is_sending = false;  // Data is in flight, or was lately. False if the peer's window stays closed.
+  bool is_sending = false;     // Data is in flight, or was lately. False if the peer's window stays closed.
   Duration round_trip_time{};  // The shortest. Others can include a wait for ARP or a delayed acknowledgment.
   Duration send_idle_time{};
   Duration receive_idle_time{};
