@@ -36,6 +36,7 @@ BENCHMARKS = {
     "tools": file_tools.measure_file_tools,
     "diagnosis": diagnosis.measure_diagnosis,
     "events": events.measure_events,
+    "profile": events.measure_profile,
     "busy": interference.measure_busy_cores,
     "small-read": interference.measure_small_read,
     "relay-faults": faults.measure_relay_faults,

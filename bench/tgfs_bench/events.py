@@ -1,4 +1,4 @@
-"""The latency of `events`."""
+"""The latency of `events` and of `profile`."""
 
 import argparse
 import random
@@ -57,3 +57,17 @@ def measure_events(client: TimedClient, arguments: argparse.Namespace) -> Json:
         for _ in range(3):
             all_ranks_s += time_commands(f"{job_path}/@all", all_ranks)
     return {"one_rank": summarize_latencies(one_rank_s), "all_ranks": summarize_latencies(all_ranks_s)}
+
+
+def measure_profile(client: TimedClient, arguments: argparse.Namespace) -> Json:
+    """The read that ends a profile, in which each simulated rank has one second."""
+    path = f"{client.path.partition('/@')[0]}/@all/profile"
+    latencies_s = []
+    with connect_library(client) as library, library.open(path, filter="profile", timeout="30s") as group:
+        for _ in range(arguments.samples):
+            start = time.perf_counter()
+            result = group.read()
+            latencies_s.append(time.perf_counter() - start)
+            if result.data["sum_us"] != result.member_count * 10**6:
+                raise WrongAnswerError(f"sum_us is {result.data['sum_us']} in {result}")
+    return {"read": summarize_latencies(latencies_s)}

@@ -28,6 +28,7 @@ constexpr auto kBuiltinFilters = std::to_array<BuiltinFilter>({
     {"classes", create_classes_filter},
     {"tree", create_tree_filter},
     {"threads", create_threads_filter, true, true},
+    {"profile", create_profile_filter, true, true},
     {"sum", create_sum_filter},
     {"min", create_min_filter},
     {"max", create_max_filter},

@@ -31,6 +31,7 @@ int main(int argument_count, char** arguments) {
   tgfs::add_watch_command(command_line);
   tgfs::add_gdb_command(command_line);
   tgfs::add_events_command(command_line);
+  tgfs::add_profile_command(command_line);
   tgfs::tools::add_top_command(command_line);
   tgfs::tools::add_grep_command(command_line);
   tgfs::tools::add_tail_command(command_line);

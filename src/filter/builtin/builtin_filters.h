@@ -13,6 +13,7 @@ std::shared_ptr<Filter> create_classes_filter(FilterOptions& options);
 std::shared_ptr<Filter> create_grep_filter(FilterOptions& options);
 std::shared_ptr<Filter> create_tree_filter(FilterOptions& options);
 std::shared_ptr<Filter> create_threads_filter(FilterOptions& options);
+std::shared_ptr<Filter> create_profile_filter(FilterOptions& options);
 std::shared_ptr<Filter> create_sum_filter(FilterOptions& options);
 std::shared_ptr<Filter> create_stats_filter(FilterOptions& options);
 std::shared_ptr<Filter> create_min_filter(FilterOptions& options);

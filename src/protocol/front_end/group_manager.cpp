@@ -27,14 +27,15 @@ Status check_write(bool is_control, const WriteRequest& request) {
   return command ? Status{} : forward_error(command);
 }
 
-// A member that is a process pins its own files, and only `evidence` and `events` keep state for a
+// A member that is a process pins its own files, and only `evidence`, `events` and `profile` keep state for a
 // descriptor.
 bool is_pinned_by_member(const Path& path, std::span<const std::string> relative_path) {
   if (relative_path.empty()) return true;
   const PathKind kind = classify_path(path);
   if (kind != PathKind::kControlFile && kind != PathKind::kGeneratedFile) return false;
   const std::string& name = relative_path.front();
-  return relative_path.size() == 1 ? name != "evidence" && name != "events" : is_expression_directory(name);
+  return relative_path.size() == 1 ? name != "evidence" && name != "events" && name != "profile"
+                                   : is_expression_directory(name);
 }
 
 bool is_part_of_open(WriteMode mode) {

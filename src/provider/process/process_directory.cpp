@@ -12,6 +12,7 @@
 #include "provider/process/core/core_file.h"
 #include "provider/process/expression_files.h"
 #include "provider/process/facts.h"
+#include "provider/process/profile/profiler.h"
 #include "provider/process/variables.h"
 
 namespace tgfs::process {
@@ -288,6 +289,36 @@ class ProcessFile : public ProcessEntry {
   std::shared_ptr<EvidenceReader> evidence_;  // Only of `evidence`, which remembers its earlier reads.
 };
 
+// Has the samples since its lookup.
+class ProfileFile : public ProcessEntry {
+ public:
+  ProfileFile(const ProcessEntry& directory, std::shared_ptr<Profiler> profiler)
+      : ProcessEntry(directory), profiler_(std::move(profiler)) {}
+
+  Attributes get_attributes() const override { return kReadOnlyFileAttributes; }
+  uint64_t get_call_key(std::span<const std::string> /*relative_path*/) const override {
+    return make_call_key(kProfileFileName);
+  }
+  Result<Bytes> read(const ByteRange& range, Blocking blocking) override {
+    if (blocking == Blocking::kForbidden) return make_would_block_error();
+    return read_with_local_answers(
+        [&](QueryContext& queries) { return read_with_queries(range, blocking, queries); });
+  }
+  Result<Bytes> read_with_queries(const ByteRange& range, Blocking blocking, QueryContext& queries) override {
+    if (blocking == Blocking::kForbidden) return make_would_block_error();
+    return profiler_->copy_samples().and_then([&](CallTree&& samples) {
+      return read_until_answered(
+          process_, queries,
+          [tree = std::make_shared<CallTree>(std::move(samples)), range](QueryContext& context) {
+            return select_range(make_bytes(tree->format_profile(context)), range);
+          });
+    });
+  }
+
+ private:
+  std::shared_ptr<Profiler> profiler_;
+};
+
 // A group takes the events from the queue. A read of the single file leaves them there.
 class EventFile : public ProcessEntry {
  public:
@@ -434,6 +465,12 @@ class ProcessDirectory : public ProcessEntry {
     if (name == kKernelStackType.name) return std::make_shared<ProcessFile>(*this, kKernelStackType);
     if (name == kCoreName) return std::make_shared<CoreFile>(*this);
     if (name == kThreadsName) return open_threads_directory(blocking);
+    if (name == kProfileFileName) {
+      if (blocking == Blocking::kForbidden) return make_would_block_error();
+      return Profiler::start(process_, {state_, &state_->modules}).map([this](auto profiler) -> EntryPointer {
+        return std::make_shared<ProfileFile>(*this, std::move(profiler));
+      });
+    }
     if (name == kEventsFileName) {
       if (blocking == Blocking::kForbidden) return make_would_block_error();
       return state_->events.create_queue(process_).map([this](auto queue) -> EntryPointer {
@@ -448,7 +485,8 @@ class ProcessDirectory : public ProcessEntry {
   Result<Listing> list_children(Blocking /*blocking*/) override {
     Listing entries{{std::string(kThreadsName), kDirectoryAttributes}};
     entries.push_back({std::string(kCoreName), kReadOnlyFileAttributes});
-    entries.push_back({std::string(kEventsFileName), kReadOnlyFileAttributes});
+    for (const std::string_view name : {kEventsFileName, kProfileFileName})
+      entries.push_back({std::string(name), kReadOnlyFileAttributes});
     if (has_children_directory_) entries.push_back({std::string(kChildrenName), kDirectoryAttributes});
     for (const FileType& type : kFileTypes)
       entries.push_back({std::string(type.name), type.get_attributes()});

@@ -1,5 +1,7 @@
 #include "provider/process/status.h"
 
+#include <sched.h>
+
 #include <functional>
 
 #include "base/common/text.h"
@@ -22,6 +24,13 @@ Result<std::string_view> read_state_name(const Process& process, const ThreadSta
   const auto state = read_stop_state(process);
   if (!state && state.error().code == ESRCH) return "zombie";
   return state.map([](StopState value) { return value == StopState::kRunning ? "running" : "stopped"; });
+}
+
+// Of the main thread. 0 after its exit.
+int count_allowed_cpus(const Process& process) {
+  std::array<cpu_set_t, 8> cpus{};
+  sched_getaffinity(process.get_pid(), sizeof cpus, cpus.data());
+  return CPU_COUNT_S(sizeof cpus, cpus.data());
 }
 
 }  // namespace
@@ -69,6 +78,7 @@ Result<std::string> read_status(const Process& process, std::string_view node_na
   append_field("virtual_kb", memory.virtual_bytes / 1024);
   append_field("cpu_time_ms", stat->cpu_ticks * 1000 / sysconf(_SC_CLK_TCK));
   append_field("cpu_percent", fmt::format("{:.1f}", cpu_usage.measure_percent(process.get_key(), *stat)));
+  append_field("allowed_cpu_count", count_allowed_cpus(process));
   append_field("sampling", are_samples_limited_to_user_mode() ? "user_mode" : "all_modes");
   if (identity && !identity->slurm_job.empty()) append_field("slurm_job", identity->slurm_job);
   return text;

@@ -224,6 +224,13 @@ Bytes SimulatedProcess::read_wait() const {
   return make_bytes(std::move(text));
 }
 
+Bytes SimulatedProcess::read_profile() const {
+  const Bytes stack = read_stack();
+  std::string frames(trim_text(stack.view));
+  std::ranges::replace(frames, '\n', ';');
+  return make_bytes(fmt::format("# 99 samples.\n{} 1000000\n", frames));
+}
+
 Bytes SimulatedProcess::read_progress() const {
   const auto has_changed = std::exchange(has_new_step_, false);
   return make_bytes(fmt::format("step_count: {}\nstate_changed: {}\n", get_step_count(),

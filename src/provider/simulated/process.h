@@ -74,6 +74,8 @@ class SimulatedProcess {
   Bytes read_communication() const;
   Bytes read_wait() const;
   Bytes read_progress() const;
+  // One second in its present stack.
+  Bytes read_profile() const;
   // `first_step_count` is that of the first read of the open file, or empty for that read itself.
   Bytes read_evidence(std::optional<uint64_t> first_step_count) const;
   uint64_t get_step_count() const { return step_count_; }

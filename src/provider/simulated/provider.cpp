@@ -22,7 +22,7 @@ struct FileDefinition {
   }
 };
 
-constexpr std::array<FileDefinition, 16> kFiles{
+constexpr std::array<FileDefinition, 17> kFiles{
     {{"stack", &SimulatedProcess::read_stack},
      {"ctl", nullptr},
      {"status", &SimulatedProcess::read_status},
@@ -37,6 +37,7 @@ constexpr std::array<FileDefinition, 16> kFiles{
      {"cmdline", &SimulatedProcess::read_command_line},
      {"communication", &SimulatedProcess::read_communication},
      {"wait", &SimulatedProcess::read_wait},
+     {"profile", &SimulatedProcess::read_profile},
      {"progress", &SimulatedProcess::read_progress},
      {"history", &SimulatedProcess::read_history}}};
 constexpr const FileDefinition& kStackFile = kFiles[0];

@@ -193,7 +193,8 @@ std::string render_dot(const Report& report) {
 std::string render_folded(const Report& report) {
   std::string text;
   for (const StackClass& stack_class : report.classes)
-    text += fmt::format("{} {}\n", fold_frames(stack_class.frames), stack_class.ranks.size());
+    text += fmt::format("{} {}\n", fold_frames(stack_class.frames),
+                        stack_class.weight != 0 ? stack_class.weight : stack_class.ranks.size());
   return text;
 }
 

@@ -23,6 +23,7 @@ struct StackClass {
   std::vector<std::string> frames;  // Outermost first, not empty, without control characters.
   RankSet ranks;
   std::optional<Representative> representative;
+  uint64_t weight = 0;  // Its rank counts in all samples together, or 0 if that is unknown.
 };
 
 struct JobDiagnosis : diagnosis::Diagnosis {

@@ -92,6 +92,12 @@ void SampleMerger::add_sample(tools::GroupReport result) {
   RanksByStack sample = collect_stacks(result);
   const RangeSet ok_ranks = report_.rank_names.parse_set(result.get_members("ok"));
   if (report_.sample_count > 0) report_.moved_ranks |= find_changed_ranks(sample, ok_ranks);
+  // Threads of several roles may have one stack, and a rank counts once in a sample.
+  std::map<Frames, std::vector<RankSet>> sampled_sets;
+  for (const auto& [key, ranks] : sample) {
+    if (has_weights_ && key.first != ThreadRole::kOfChild) sampled_sets[key.second].push_back(ranks);
+  }
+  for (auto& [frames, sets] : sampled_sets) weights_[frames] += unite_sets(std::move(sets)).size();
   ranks_by_stack_.merge(sample);
   for (auto& [key, ranks] : sample) add_ranks(ranks_by_stack_.at(key), std::move(ranks));
   report_.unmoved_ranks =
@@ -168,7 +174,8 @@ Report SampleMerger::take_report() {
     const auto stack = ranks_by_stack.extract(ranks_by_stack.begin());
     RankSet ranks = unite_sets(std::move(stack.mapped()));
     const std::pair key(ranks.size(), ranks.front());
-    classes_by_size.emplace(key, StackClass{std::move(stack.key()), std::move(ranks)});
+    const uint64_t weight = has_weights_ ? weights_[stack.key()] : 0;
+    classes_by_size.emplace(key, StackClass{std::move(stack.key()), std::move(ranks), std::nullopt, weight});
   }
   for (auto& [key, stack_class] : classes_by_size) report_.classes.push_back(std::move(stack_class));
   return std::move(report_);

@@ -19,6 +19,8 @@ class SampleMerger {
 
   // Takes a result of the filter `classes` or `threads`. With `counts_only`, the classes get disjoint
   // placeholders as ranks.
+  // Gives the classes their `weight`.
+  void enable_weights() { has_weights_ = true; }
   void add_sample(tools::GroupReport result);
   Report take_report();
 
@@ -38,6 +40,8 @@ class SampleMerger {
   Report report_;
   uint64_t placeholder_count_ = 0;
   RanksByStack ranks_by_stack_;
+  bool has_weights_ = false;
+  std::map<Frames, uint64_t> weights_;  // See StackClass. Without the stacks of children.
 };
 
 }  // namespace tgfs::stacks

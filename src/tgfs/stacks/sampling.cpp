@@ -121,6 +121,7 @@ Result<Report> sample_job(client::Session& session, const Options& options, clie
   if (options.needs_diagnosis()) observer = JobObserver::open(session, options);
 
   SampleMerger merger(options.cut, options.make_rank_names());
+  if (options.format == "folded" && options.sample_count > 1) merger.enable_weights();
   TimePoint next_sample_time;
   TimePoint end_time;
   for (uint32_t index = 0; index < options.sample_count; ++index) {

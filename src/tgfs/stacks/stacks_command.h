@@ -9,5 +9,6 @@ void add_stacks_command(CommandLine& command_line);
 void add_diagnose_command(CommandLine& command_line);
 void add_watch_command(CommandLine& command_line);
 void add_events_command(CommandLine& command_line);
+void add_profile_command(CommandLine& command_line);
 
 }  // namespace tgfs

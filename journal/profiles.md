@@ -1,0 +1,34 @@
+# Profiles: samples at the nodes, and the rank that waits least
+
+## The problem
+
+Reading stacks 99 times a second slowed LAMMPS by 9-24% on shared cores: each read creates and maps a timer, wakes the node server several times, and crosses
+the tree. And no result named the rank that the others wait for.
+
+## Design
+
+- A periodic perf event copies a running thread's stack into a ring, and the node unwinds about five samples at each wake-up.
+- Such samples lack blocked time. About 20 times a second, at random intervals, the node observes whether the thread runs. The interval goes
+  to the sleeping stack, or to the running time, which the ring's samples share. So times are wall times, and a sample that the ring has dropped costs only precision.
+- Python's frames are not in a sample, and neither is a stack above 32 KiB. Those processes, and hosts without perf events, get an ordinary
+  capture at each observation.
+- Frames are named at the read, by the session's resolver. The filter is an exact reduction, so the tree's shape changes no result.
+
+A known bias: time in the kernel or without a CPU is spread over the user-mode samples.
+
+## Stragglers
+
+Comparing compute frames would need to know which frames are work. The share of time inside communication calls needs only the existing
+list of such frames: the rank that the others wait for waits least. It is compared with the median, so that an idle manager does not make
+stragglers of all its workers. The lowest of many equal ranks is several standard deviations below the median, so the threshold grows with the
+rank count and falls with the sample count. A wait for the rank's own GPU counts as work.
+
+The first version named the innermost frame of the extra time, which was `clock_nanosleep` for both a slow reader and a slow data loader. The
+outermost one is the user's function.
+
+The programs below were written with knowledge of these rules, so they are no blind test. The straggler was named in three MPI programs
+(computing, sleeping, a deep stack), in an imbalanced LAMMPS box and in a PyTorch job with a slow loader, and nobody in the balanced MPI program. A balanced
+LAMMPS run on cores that compilers were also using named two ranks, whose pair forces took 70% of the time against 42%.
+
+## Measured
+

@@ -1,0 +1,315 @@
+// The filter `profile`: the call tree of the members' `profile` files, and the members that the others wait
+// for.
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <map>
+#include <tuple>
+
+#include "base/common/communication_frames.h"
+#include "base/common/lines.h"
+#include "base/common/parsing.h"
+#include "base/common/text.h"
+#include "filter/builtin/builtin_filters.h"
+#include "filter/builtin/reduction.h"
+
+namespace tgfs {
+namespace {
+
+constexpr uint32_t kWholePermille = 1000;
+constexpr size_t kMaxStragglerCount = 256;
+// By which a straggler waits less than the median member.
+constexpr double kMinWaitDifference = 0.08;
+// The text shows the frames that have this share of some member's time.
+constexpr double kMinShownShare = 0.02;
+// Keeps the sum over 2^24 members in range. It is about 6 days.
+constexpr uint64_t kMaxMemberTime = uint64_t{1} << 39;
+
+// A value, and the lowest member that has it.
+struct Extreme {
+  uint64_t value = 0;
+  MemberId member;
+
+  auto operator<=>(const Extreme&) const = default;  // NOLINT(modernize-use-nullptr)
+  TGFS_FIELDS(value, member)
+};
+
+// Times are in microseconds, and include the callees, except for `own_sum`.
+struct FrameNode {
+  uint32_t parent = 0;
+  std::string frame;
+  uint64_t member_count = 0;  // Of those that have the frame, as is `min`.
+  uint64_t sum = 0;
+  uint64_t own_sum = 0;
+  Extreme min;
+  Extreme max;
+
+  void merge_times(const FrameNode& other) {
+    if (other.member_count == 0) return;
+    if (member_count == 0 || other.min < min) min = other.min;
+    if (member_count == 0 || std::tie(other.max.value, max.member) > std::tie(max.value, other.max.member))
+      max = other.max;
+    member_count += other.member_count;
+    sum += other.sum;
+    own_sum += other.own_sum;
+  }
+  TGFS_FIELDS(parent, frame, member_count, sum, own_sum, min, max)
+};
+
+struct ProfileState {
+  std::vector<FrameNode> nodes{1};  // The root has no frame. A parent precedes its children.
+  std::vector<std::pair<uint32_t, uint64_t>>
+      member_counts;                  // By the permille of their time in which they wait.
+  std::vector<Extreme> lowest_waits;  // In permille, sorted.
+  uint64_t sample_count = 0;
+  absl::flat_hash_map<std::pair<uint32_t, std::string>, uint32_t> indexes;  // Only those from `add_child`.
+
+  uint32_t add_child(uint32_t parent, std::string_view frame) {
+    const auto [position, is_new] = indexes.try_emplace({parent, std::string(frame)}, nodes.size());
+    if (is_new) nodes.push_back({parent, std::string(frame)});
+    return position->second;
+  }
+
+  void add_members(uint32_t permille, uint64_t count) {
+    auto position = std::ranges::lower_bound(member_counts, std::pair(permille, uint64_t{0}));
+    if (position == member_counts.end() || position->first != permille)
+      position = member_counts.insert(position, {permille, 0});
+    position->second += count;
+  }
+
+  void encode(ByteWriter& writer) const { writer.write(nodes, member_counts, lowest_waits, sample_count); }
+  void decode(ByteReader& reader) {
+    nodes.clear();
+    reader.read(nodes, member_counts, lowest_waits, sample_count);
+    if (nodes.empty()) throw DecodeError("the profile has no root");
+    for (size_t index = 1; index < nodes.size(); ++index) {
+      if (nodes[index].parent >= index) throw DecodeError("a frame precedes its caller");
+    }
+  }
+};
+
+struct Stragglers {
+  std::vector<MemberId> members;
+  double wait_share = 0;  // The lowest of any member.
+  double median_wait_share = 0;
+};
+
+// A member that the others wait for itself waits least. The difference must exceed the error of sampling,
+// which for the lowest of many members is several standard deviations.
+Stragglers find_stragglers(const ProfileState& state) {
+  const uint64_t member_count = state.nodes.front().member_count;
+  if (state.lowest_waits.empty() || member_count == 0) return {};
+  const auto to_share = [](uint64_t permille) { return static_cast<double>(permille) / kWholePermille; };
+  Stragglers stragglers{.wait_share = to_share(state.lowest_waits.front().value)};
+  uint64_t lower_count = 0;
+  for (const auto& [permille, count] : state.member_counts) {
+    if (std::exchange(lower_count, lower_count + count) <= member_count / 2)
+      stragglers.median_wait_share = to_share(permille);
+  }
+  const double median = stragglers.median_wait_share;
+  const double deviation =
+      std::sqrt(0.25 * static_cast<double>(member_count) / static_cast<double>(state.sample_count + 1));
+  const double deviation_count = 1.5 + std::sqrt(1.4 * static_cast<double>(std::bit_width(member_count)));
+  const double difference = median - stragglers.wait_share;
+  const double min_difference = std::max(kMinWaitDifference, deviation_count * deviation);
+  for (const auto& [permille, member] : state.lowest_waits) {
+    if (median - to_share(permille) >= std::max(min_difference, difference * 2 / 3))
+      stragglers.members.push_back(member);
+  }
+  return stragglers;
+}
+
+class ProfileRenderer {
+ public:
+  ProfileRenderer(const ProfileState& state, const MemberTable& members, Output& output)
+      : state_(state), members_(members), output_(output), children_(state.nodes.size()) {
+    for (uint32_t index = 1; index < state.nodes.size(); ++index)
+      children_[state.nodes[index].parent].push_back(index);
+    for (std::vector<uint32_t>& children : children_) {
+      std::ranges::sort(children, {}, [&](uint32_t index) {
+        return std::pair(~state.nodes[index].sum, std::string_view(state.nodes[index].frame));
+      });
+    }
+  }
+
+  void render_folded() {
+    std::vector<std::string_view> frames;
+    visit_frames([&](const FrameNode& node, size_t depth) {
+      frames.resize(depth);
+      frames.emplace_back(node.frame);
+      if (node.own_sum > 0) output_.append_formatted("{} {}\n", fmt::join(frames, ";"), node.own_sum);
+      return true;
+    });
+  }
+
+  void render_json() {
+    const Stragglers stragglers = find_stragglers(state_);
+    output_.append_formatted(
+        R"({{"stragglers": {{"members": "{}", "wait_share": {}, "median_wait_share": {}}}, "sum_us": {}, )"
+        R"("sample_count": {}, "frames": [)",
+        format_members(stragglers.members), stragglers.wait_share, stragglers.median_wait_share,
+        get_root().sum, state_.sample_count);
+    size_t count = 0;
+    visit_frames([&](const FrameNode& node, size_t depth) {
+      output_.start_json_element(count++);
+      const bool is_in_all = node.member_count == get_root().member_count;
+      output_.append_formatted(
+          R"({{"frame": {}, "depth": {}, "count": {}, "sum_us": {}, "own_us": {}, "min_us": {}, "min_member": "{}", )"
+          R"("max_us": {}, "max_member": "{}"}})",
+          quote_json(node.frame), depth, node.member_count, node.sum, node.own_sum,
+          is_in_all ? node.min.value : 0, is_in_all ? format_members({node.min.member}) : "", node.max.value,
+          format_members({node.max.member}));
+      return true;
+    });
+    output_.append("]}");
+  }
+
+  void render_text() {
+    const FrameNode& root = get_root();
+    if (root.sum == 0) return output_.append("no samples yet\n");
+    const Stragglers stragglers = find_stragglers(state_);
+    output_.append_formatted("stragglers: {}\nwait: {:.0f}% at least, {:.0f}% in the median\n\n",
+                             stragglers.members.empty() ? "none" : format_members(stragglers.members),
+                             100 * stragglers.wait_share, 100 * stragglers.median_wait_share);
+    output_.append_formatted("{:>6}  {:<17}{:<17}frame\n", "mean", "  min (member)", "  max (member)");
+    const auto to_percent = [&](uint64_t time) {
+      return 100 * static_cast<double>(time) * static_cast<double>(root.member_count) /
+             static_cast<double>(root.sum);
+    };
+    const auto format_extreme = [&](const Extreme& extreme) {
+      return fmt::format("{:4.0f}% ({})", to_percent(extreme.value), format_members({extreme.member}));
+    };
+    visit_frames([&](const FrameNode& node, size_t depth) {
+      if (to_percent(node.max.value) < 100 * kMinShownShare) return false;
+      output_.append_formatted(
+          "{:5.1f}%  {:<16} {:<16} {}{}\n", to_percent(node.sum) / static_cast<double>(root.member_count),
+          node.member_count == root.member_count ? format_extreme(node.min) : "   0%",
+          format_extreme(node.max), std::string(depth, ' '), escape_control_characters(node.frame));
+      return true;
+    });
+  }
+
+ private:
+  const FrameNode& get_root() const { return state_.nodes.front(); }
+
+  std::string format_members(const std::vector<MemberId>& ids) const {
+    RangeSet indexes;
+    for (const MemberId id : ids) {
+      if (!members_.contains(id)) throw DecodeError("member out of range");
+      indexes.insert(members_.get_index(id));
+    }
+    return members_.names.format_names(indexes);
+  }
+
+  // Visits a frame before its callees, unless it returns false, and the largest callee first.
+  void visit_frames(const std::function<bool(const FrameNode&, size_t depth)>& visit) const {
+    std::vector<std::pair<uint32_t, size_t>> pending{{0, 0}};
+    while (!pending.empty()) {
+      const auto [index, depth] = pending.back();
+      pending.pop_back();
+      if (index != 0 && !visit(state_.nodes[index], depth - 1)) continue;
+      for (size_t count = children_[index].size(); count > 0; --count)
+        pending.emplace_back(children_[index][count - 1], depth + 1);
+    }
+  }
+
+  const ProfileState& state_;
+  const MemberTable& members_;
+  Output& output_;
+  std::vector<std::vector<uint32_t>> children_;
+};
+
+struct ProfileReduction {
+  using State = ProfileState;
+
+  Status add_member(State& state, MemberId member, std::string_view content) const {
+    std::vector<std::pair<std::string_view, uint64_t>> stacks;
+    uint64_t sample_count = 0;
+    uint64_t total_time = 0;
+    while (!content.empty()) {
+      std::string_view line = take_line(content);
+      if (consume_prefix(line, "# ")) {
+        sample_count += parse_leading_number(line);
+        continue;
+      }
+      const size_t space = line.rfind(' ');
+      const auto time = parse_unsigned<uint64_t>(line.substr(space + 1));
+      if (space == std::string_view::npos || !time || *time > kMaxMemberTime - total_time)
+        return make_error(EINVAL,
+                          "filter=profile needs lines `FRAME;FRAME MICROSECONDS`, as in the file `profile`");
+      total_time += stacks.emplace_back(line.substr(0, space), *time).second;
+    }
+    if (total_time == 0) return {};
+    std::map<uint32_t, uint64_t> times{{0, total_time}};  // By node.
+    uint64_t wait_time = 0;
+    for (const auto& [stack, time] : stacks) {
+      uint32_t index = 0;
+      bool is_in_library = false;
+      for (const std::string_view frame : split_fields(stack, ';')) {
+        times[index = state.add_child(index, frame)] += time;
+        if (is_in_library || !is_communication_frame(frame)) continue;
+        is_in_library = true;
+        // A member that waits for its own device is working.
+        if (classify_device_frame(frame) == DeviceFrame::kNone) wait_time += time;
+        if (!keeps_library_frames) break;
+      }
+      state.nodes[index].own_sum += time;
+    }
+    for (const auto& [index, time] : times)
+      state.nodes[index].merge_times(
+          {.member_count = 1, .sum = time, .min = {time, member}, .max = {time, member}});
+    const auto permille = static_cast<uint32_t>(wait_time * kWholePermille / total_time);
+    state.add_members(permille, 1);
+    state.lowest_waits.push_back({permille, member});
+    state.sample_count += sample_count;
+    return {};
+  }
+
+  static void merge_state(State& state, State&& other) {
+    std::vector<uint32_t> indexes(other.nodes.size());
+    for (size_t index = 0; index < other.nodes.size(); ++index) {
+      const FrameNode& node = other.nodes[index];
+      if (index != 0) indexes[index] = state.add_child(indexes[node.parent], node.frame);
+      state.nodes[indexes[index]].merge_times(node);
+    }
+    for (const auto& [permille, count] : other.member_counts) state.add_members(permille, count);
+    state.lowest_waits.insert(state.lowest_waits.end(), other.lowest_waits.begin(), other.lowest_waits.end());
+    state.sample_count += other.sample_count;
+    compact_state(state);
+  }
+
+  static void compact_state(State& state) {
+    std::ranges::sort(state.lowest_waits);
+    state.lowest_waits.resize(std::min(state.lowest_waits.size(), kMaxStragglerCount));
+  }
+
+  static uint64_t count_state_bytes(const State& state) {
+    uint64_t byte_count = 0;
+    for (const FrameNode& node : state.nodes) byte_count += 2 * (sizeof node + node.frame.size());
+    return byte_count;
+  }
+
+  static void render(const State& state, const MemberTable& members, Format format, Output& output) {
+    ProfileRenderer renderer(state, members, output);
+    if (format == Format::kFolded) return renderer.render_folded();
+    format == Format::kJson ? renderer.render_json() : renderer.render_text();
+  }
+
+  bool keeps_library_frames = false;
+};
+
+class ProfileFilter final : public ReductionFilter<ProfileReduction> {
+ public:
+  using ReductionFilter::ReductionFilter;
+  bool supports_format(Format format) const override { return format != Format::kDot; }
+};
+
+}  // namespace
+
+std::shared_ptr<Filter> create_profile_filter(FilterOptions& options) {
+  return std::make_shared<ProfileFilter>(ProfileReduction{options.get_flag("library_frames")});
+}
+
+}  // namespace tgfs

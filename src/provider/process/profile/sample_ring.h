@@ -1,0 +1,45 @@
+// Periodic samples of a running thread, which the kernel takes without stopping it.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+
+#include "base/common/file_descriptor.h"
+#include "base/common/time.h"
+#include "provider/unwind/machine_state.h"
+
+struct perf_event_mmap_page;
+
+namespace tgfs::process {
+
+// The top of a thread's stack at one instant.
+class SampledStack final : public unwind::Memory {
+ public:
+  size_t read_bytes(uint64_t address, std::span<std::byte> buffer) override;
+
+  unwind::Registers registers;
+  std::string bytes;        // From the stack pointer up.
+  bool has_missed = false;  // A read was beyond `bytes`.
+};
+
+class SampleRing {
+ public:
+  // Takes a sample for each `period` of the thread's CPU time that ends in user mode. Returns null if the
+  // kernel refuses, or the user has no lockable memory left.
+  static std::unique_ptr<SampleRing> create(pid_t thread_id, Duration period);
+
+  SampleRing(FileDescriptor event, perf_event_mmap_page* ring) : event_(std::move(event)), ring_(ring) {}
+  SampleRing(const SampleRing&) = delete;
+  ~SampleRing();
+
+  // The ring holds 7 samples, and drops later ones.
+  void take_samples(absl::FunctionRef<void(SampledStack&)> visit);
+
+ private:
+  FileDescriptor event_;
+  perf_event_mmap_page* ring_;
+  SampledStack sample_;
+};
+
+}  // namespace tgfs::process

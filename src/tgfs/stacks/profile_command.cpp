@@ -1,0 +1,173 @@
+// `tgfs profile`, which shows where a job's ranks spend their time, and which of them the others wait for.
+#include <thread>
+
+#include "base/common/text.h"
+#include "runtime/session/private_file.h"
+#include "tgfs/file_tools/display.h"
+#include "tgfs/stacks/flame_graph.h"
+#include "tgfs/stacks/job_selection.h"
+#include "tgfs/stacks/options.h"
+#include "tgfs/stacks/stacks_command.h"
+#include "tgfs/stacks/temporary_session.h"
+
+namespace tgfs::stacks {
+namespace {
+
+using Json = nlohmann::json;
+
+// The text shows the frames that have this share of some rank's time.
+constexpr double kMinShownShare = 0.02;
+constexpr size_t kMaxFrameBytes = 120;
+
+struct ProfileOptions : Options {
+  Duration duration = std::chrono::seconds(10);
+  bool shows_library_frames = false;
+  std::string folded_path;
+  std::string flame_graph_path;
+};
+
+// Returns the outermost frame in which one of `stragglers` spends most of its time beyond the other ranks'
+// mean.
+std::string find_excess_frame(const Json& profile, uint64_t rank_count, const std::string& stragglers) {
+  RankNames names;
+  const RangeSet straggler_ranks = names.parse_set(stragglers);
+  std::vector<std::pair<double, std::string>> candidates;  // Callers precede their callees.
+  double max_excess = 0;
+  for (const Json& node : profile.at("frames")) {
+    if (!straggler_ranks.includes(names.parse_set(node.at("max_member")))) continue;
+    const double max_time = node.at("max_us");
+    const double excess =
+        max_time - (node.at("sum_us").get<double>() - max_time) / static_cast<double>(rank_count - 1);
+    max_excess = std::max(max_excess, excess);
+    candidates.emplace_back(excess, node.at("frame"));
+  }
+  for (const auto& [excess, frame] : candidates) {
+    if (excess > 0.6 * max_excess) return frame;
+  }
+  return "";
+}
+
+std::string summarize_profile(const Json& profile, uint64_t rank_count, client::File& file) {
+  const Json& stragglers = profile.at("stragglers");
+  const std::string ranks = stragglers.at("members");
+  const double min_percent = 100 * stragglers.at("wait_share").get<double>();
+  const double median_percent = 100 * stragglers.at("median_wait_share").get<double>();
+  if (ranks.empty()) {
+    return fmt::format(
+        "No rank stands out: the median rank spends {:.0f}% of its time in communication, and none less than "
+        "{:.0f}%.",
+        median_percent, min_percent);
+  }
+  const std::string frame = find_excess_frame(profile, rank_count, ranks);
+  return fmt::format(
+      "The others wait for rank{} {} on {}: {:.0f}% of the time is communication there, and {:.0f}% in the "
+      "median rank.{}",
+      ranks.find_first_of(",-") == std::string::npos ? "" : "s", ranks,
+      file.find_nodes(ranks).value_or("an unknown host"), min_percent, median_percent,
+      frame.empty() ? "" : fmt::format(" The extra time is in {}.", frame));
+}
+
+std::string render_table(const Json& profile, uint64_t rank_count) {
+  const double mean_time = profile.at("sum_us").get<double>() / static_cast<double>(rank_count);
+  const auto format_extreme = [&](const Json& time, const std::string& rank) {
+    return fmt::format("{:4.0f}%{}", 100 * time.get<double>() / mean_time,
+                       rank.empty() ? "" : " (" + rank + ")");
+  };
+  std::string text = fmt::format("{:>6}  {:<15}{:<15}frame\n", "mean", "  min (rank)", "  max (rank)");
+  for (const Json& node : profile.at("frames")) {
+    if (node.at("max_us").get<double>() < kMinShownShare * mean_time) continue;
+    const std::string frame = node.at("frame");
+    text += fmt::format("{:5.1f}%  {:<14} {:<14} {}{}\n",
+                        100 * node.at("sum_us").get<double>() / profile.at("sum_us").get<double>(),
+                        format_extreme(node.at("min_us"), node.at("min_member")),
+                        format_extreme(node.at("max_us"), node.at("max_member")),
+                        std::string(node.at("depth").get<size_t>(), ' '),
+                        escape_control_characters(
+                            frame.size() > kMaxFrameBytes ? frame.substr(0, kMaxFrameBytes) + "..." : frame));
+  }
+  return text;
+}
+
+std::string fold_profile(const Json& profile) {
+  std::vector<std::string> frames;
+  std::string text;
+  for (const Json& node : profile.at("frames")) {
+    frames.resize(node.at("depth"));
+    frames.push_back(escape_control_characters(node.at("frame").get<std::string>()));
+    if (const uint64_t time = node.at("own_us"); time > 0)
+      text += fmt::format("{} {}\n", fmt::join(frames, ";"), time);
+  }
+  return text;
+}
+
+Result<ExitStatus> profile_job(client::Session& session, ProfileOptions options) {
+  const auto job = select_job(session, options.job);
+  if (!job) return forward_error(job);
+  options.job = *job;
+  auto file =
+      session.open_file(fmt::format("{}:filter=profile:library_frames={}:format=json/profile",
+                                    options.format_selection(options.ranks), options.shows_library_frames));
+  if (!file) return forward_error(file);
+  // A node can name the frames only while a process has their files, and the job may end before the profile.
+  Result<tools::GroupReport> report;
+  const TimePoint start_time = Clock::now();
+  for (const Duration time : {options.duration / 8, options.duration / 2, options.duration}) {
+    std::this_thread::sleep_until(start_time + time);
+    if (report = tools::read_report(*file); !report) return forward_error(report);
+  }
+  tools::print_problems(report->problems);
+  Json& profile = report->document.at("result");
+  uint64_t rank_count = 0;
+  for (const NameRun& run : tools::parse_runs(report->get_members("ok"))) rank_count += run.count;
+  if (profile.at("frames").empty()) return make_error(ENODATA, "no rank of the job {} has a sample", *job);
+  const std::string summary = summarize_profile(profile, rank_count, *file);
+  const std::string stragglers = profile.at("stragglers").at("members");
+  profile["stragglers"]["nodes"] = stragglers.empty() ? "" : file->find_nodes(stragglers).value_or("");
+  report->document["job"] = *job;
+  report->document["summary"] = summary;
+  Status status = write_output(options.format == "json"     ? report->document.dump(2) + '\n'
+                               : options.format == "folded" ? fold_profile(profile)
+                                                            : escape_control_characters(summary) + "\n\n" +
+                                                                  render_table(profile, rank_count));
+  if (status && !options.folded_path.empty())
+    status = write_output_file(options.folded_path, fold_profile(profile));
+  if (status && !options.flame_graph_path.empty())
+    status = write_output_file(options.flame_graph_path, render_flame_graph(profile, summary));
+  return status.map([&] { return get_exit_status(report->problems.empty()); });
+}
+
+Result<ExitStatus> run_profile(const CommandContext& context, const ProfileOptions& options) {
+  for (const std::string& path : {options.folded_path, options.flame_graph_path}) {
+    if (const Status status = path.empty() ? Status() : check_output_file(path); !status)
+      return forward_error(status);
+  }
+  if (options.duration < std::chrono::seconds(1))
+    return make_error(EINVAL, "--duration must be at least 1s, got {}", format_duration(options.duration));
+  return run_in_session(context, options.launch_arguments,
+                        [&](client::Session& session, const std::string& /*session_directory*/) {
+                          return profile_job(session, options);
+                        });
+}
+
+}  // namespace
+}  // namespace tgfs::stacks
+
+void tgfs::add_profile_command(CommandLine& command_line) {
+  const auto options = std::make_shared<stacks::ProfileOptions>();
+  CLI::App& command = command_line.add_command(
+      "profile",
+      "Samples a job, and shows where its ranks spend their time and which of them the others wait for.",
+      [options](const CommandContext& context) { return stacks::run_profile(context, *options); });
+  command.add_option("JOB", options->job, "A job's name. Default: the only job.");
+  add_duration_option(command, "-d,--duration", options->duration, "The time to sample (default: 10s).");
+  add_text_option(command, "--ranks", "SET", options->ranks, "The ranks (default: all).");
+  command.add_flag("--no-cut", options->shows_library_frames, "Shows the frames inside communication calls.");
+  command.add_option("--format", options->format, "text, json or folded.")
+      ->type_name("FORMAT")
+      ->check(CLI::IsMember({"text", "json", "folded"}).description(""));
+  add_text_option(command, "--folded", "FILE", options->folded_path, "Also saves the folded stacks.");
+  add_text_option(command, "--flame-graph", "FILE", options->flame_graph_path,
+                  "Also saves a flame graph as SVG.");
+  add_timeout_option(command, options->timeout);
+  stacks::add_launch_options(command, options->launch_arguments);
+}
