@@ -35,6 +35,13 @@ frozen cgroup loses no front end.
 From the signal to the end of a complete read on an open descriptor, at 2,000 nodes on 4 loaded cores (5 samples, p50 / worst in
 ms): healthy 68 / 70, killed 111 / 122, stopped 2,352 / 2,364.
 
+## What the history checker found
+
+Its first three runs of 50 s, with about 25 replacements each, had 7 violations of two kinds, both errors and no wrong result. A
+call was repeated at most twice, so that a request which crashes the front end ends; three kills in a row then failed innocent
+reads. The limit is now ten losses. And the mount's second request of an open of `ctl`, which has no effect, counted as a lost
+write. That request is gone.
+
 ## For a standby on another host
 
 Checkpoints and the fence at the nodes need no change. The standby needs the roster and the journal, whose `Change` records can be

@@ -14,8 +14,9 @@ constexpr size_t kBufferBytes = 16 << 10;
 // `advance` returns after this much input, so that a large response delays no deadline.
 constexpr size_t kMaxBytesPerTurn = 4 << 20;
 // A call that has lost its front end this often may be the cause, and is not repeated.
-constexpr int kMaxLossCount = 3;
-constexpr int kMaxSilentConnectionCount = 8;
+constexpr int kMaxLossCount = 10;
+constexpr int kMaxSilentConnectionCount =
+    32;  // A peer that closes each at once is no front end of this user.
 
 }  // namespace
 

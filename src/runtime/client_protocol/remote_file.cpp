@@ -116,7 +116,9 @@ void RemoteFile::set_report(std::string report, std::string_view name, const std
 
 void RemoteFile::apply_change(ChangeRequest request, Completion<uint64_t> on_done) {
   const ChangeKind kind = request.kind;
-  const bool has_effect = kind != ChangeKind::kQuerySize && kind != ChangeKind::kRecordRefusedChmod;
+  const bool is_bookkeeping = kind == ChangeKind::kQuerySize || kind == ChangeKind::kRecordRefusedChmod ||
+                              (kind == ChangeKind::kApplyOpenFlags && is_select_file_);
+  const bool has_effect = kind == ChangeKind::kWrite || (!traits_.has_repeatable_writes && !is_bookkeeping);
   if (permanent_refusal_ && has_effect) return on_done(tl::unexpected(*permanent_refusal_));
   if (kind == ChangeKind::kWrite) {
     if (write_refusal_) return on_done(tl::unexpected(*write_refusal_));

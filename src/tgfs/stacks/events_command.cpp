@@ -20,12 +20,21 @@ Result<ExitStatus> print_events(client::Session& session, Options options) {
   const auto job = select_job(session, options.job);
   if (!job) return forward_error(job);
   options.job = *job;
-  auto file = session.open_file(options.format_selection(options.ranks) + ":format=json/events");
+  const std::string path = options.format_selection(options.ranks) + ":format=json/events";
+  auto file = session.open_file(path);
   if (!file) return forward_error(file);
+  bool has_gap = false;
   nlohmann::json printed_outcomes;
   for (bool is_complete = true;;) {
     const auto result = tools::read_report(*file);
-    if (!result && result.error().code == ESRCH) return get_exit_status(is_complete);
+    if (!result && result.error().code == ESRCH) return get_exit_status(is_complete && !has_gap);
+    if (!result && result.error().code == ESTALE) {
+      print_diagnostic("the front end was replaced, so events may be missing; following the current ranks");
+      has_gap = true;
+      file = session.open_file(path);
+      if (!file) return forward_error(file);
+      continue;
+    }
     if (!result) return forward_error(result);
     if (std::exchange(printed_outcomes, result->document.at("members")) != result->document.at("members")) {
       tools::print_problems(result->problems);

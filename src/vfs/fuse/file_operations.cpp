@@ -54,7 +54,8 @@ void open_path(fuse_req_t request, const std::string& path, const InodePointer& 
                                             .open_file_count = count_open_files(state, thread, flags),
                                             .will_apply_open_flags = true};
   const auto apply_flags = [request, settings, reply = std::move(reply)](const FilePointer& file) {
-    if (!is_opened_for_writing(settings.flags) && (settings.flags & O_CREAT) == 0) return reply(file);
+    const bool is_read_only = !is_opened_for_writing(settings.flags) && (settings.flags & O_CREAT) == 0;
+    if (is_read_only || file->get_traits().has_repeatable_writes) return reply(file);
     change_file(
         *file,
         {.kind = ChangeKind::kApplyOpenFlags, .flags = settings.flags, .permissions = settings.permissions},

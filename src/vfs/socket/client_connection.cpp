@@ -243,7 +243,8 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::Op
       return send_status(call, make_error(ECANCELED, "the client has closed the file"));
     found->second.file = file;
     // For such a file, this has no effect on the nodes, and saves the mount a round trip.
-    if (is_mount_ && !is_writable) file->apply_open_flags({flags}, [](const Status& /*status*/) {});
+    if (is_mount_ && (!is_writable || file->has_repeatable_writes()))
+      file->apply_open_flags({flags}, [](const Status& /*status*/) {});
     send_reply(call, protocol::OpenRequest::Reply{describe_file(*file, flags), file->get_client_id(),
                                                   file->save_checkpoint(),
                                                   is_writable ? render_unknown_report(*file) : ""});

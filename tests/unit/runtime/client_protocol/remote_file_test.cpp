@@ -195,7 +195,9 @@ TEST_F(RemoteFileTest, LateResponseDoesNotCompleteTheNextCall) {
 TEST_F(RemoteFileTest, ReadThatEndsEachFrontEndIsNotRepeatedForEver) {
   open_file("jobs/sim/@all:timeout=1h/stack");
   start_read();
-  for (int count = 0; count < 3; ++count) crash_front_end();
+  for (int count = 0; count < 9; ++count) crash_front_end();
+  EXPECT_EQ(content_, std::nullopt);
+  crash_front_end();
   EXPECT_EQ(content_, "ECONNRESET");
   EXPECT_FALSE(channel_.is_closed());
 }
