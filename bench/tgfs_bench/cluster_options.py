@@ -7,6 +7,7 @@ import shlex
 from collections.abc import Iterator
 from pathlib import Path
 
+from tgfs_bench.load import generate_jobs
 from tgfs_bench.timed_client import TimedClient
 from tgfs_testing import TGFS_PROGRAM, Json, SimulatedCluster, generate_workload
 from tgfs_testing.filter_cases import FILTER_CASES
@@ -38,6 +39,8 @@ def add_options(parser: argparse.ArgumentParser) -> None:
 def load_workload(arguments: argparse.Namespace, node_count: int) -> Json:
     if arguments.workload:
         return dict(json.loads(arguments.workload.read_bytes()))
+    if arguments.benchmark == "jobs":
+        return generate_jobs(node_count, arguments.ranks_per_node)
     return generate_workload(
         node_count,
         arguments.ranks_per_node,

@@ -1,0 +1,129 @@
+"""Reads of many clients, of one among many jobs, and beside a copy."""
+
+import argparse
+import itertools
+import json
+import multiprocessing
+import os
+import random
+import subprocess
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from tgfs_bench.interference import repeat_in_processes
+from tgfs_bench.timed_client import TimedClient, summarize_latencies
+from tgfs_testing import GroupFile, Json, generate_workload
+
+JOB_COUNT = 1000
+JOB_NODE_COUNT = 2
+CLIENT_COUNT = 256
+SELECTOR_COUNT = 100
+MEAN_PAUSE_S = 0.05
+COPY_BYTES = 2 << 20
+
+
+def time_read(path: Path) -> tuple[float, bytes]:
+    start = time.perf_counter()
+    with GroupFile(path) as file:
+        data = file.read_bytes()
+        return time.perf_counter() - start, data
+
+
+def sample_paths(count: int, draw_path: Callable[[], Path], check_result: Callable[[bytes], None]) -> Json:
+    latencies_s, results = zip(*(time_read(draw_path()) for _ in range(count)), strict=True)
+    for data in set(results):
+        check_result(data)
+    return summarize_latencies(list(latencies_s))
+
+
+def generate_jobs(node_count: int, ranks_per_node: int) -> Json:
+    """Return equal jobs on JOB_NODE_COUNT nodes each. With only that many nodes, there is one job."""
+    job = generate_workload(JOB_NODE_COUNT, ranks_per_node)["jobs"][0] | {"nodes": f"0-{JOB_NODE_COUNT - 1}"}
+    copy_count = JOB_COUNT if node_count > JOB_NODE_COUNT else 1
+    return {"node_count": node_count, "jobs": [job, job | {"name": "job{copy}", "copies": copy_count}]}
+
+
+def measure_jobs(client: TimedClient, arguments: argparse.Namespace) -> Json:
+    """Open plus read of a random one of 1,000 jobs of two nodes. `--nodes 2` gives the baseline."""
+    cluster = client.cluster
+    copy_count = cluster.workload["jobs"][1]["copies"]
+    return sample_paths(
+        arguments.samples,
+        lambda: cluster.mount / cluster.get_job_path("stack", job=f"job{random.randrange(copy_count)}"),
+        lambda data: client.model.check_stacks(json.loads(data)),
+    )
+
+
+def measure_one_rank(client: TimedClient, arguments: argparse.Namespace) -> Json:
+    """The stack of a random rank by its job's and by its node's path, and `find` in a job of few ranks."""
+    mount, model = client.cluster.mount, client.model
+    latencies_s: dict[str, list[float]] = {"job_path": [], "node_path": []}
+    for rank, name in itertools.product(random.choices(model.ranks, k=arguments.samples), latencies_s):
+        root = mount if name == "job_path" else mount / f"nodes/sim{model.node_indexes[rank]}"
+        latency_s, data = time_read(root / f"jobs/{model.name}/{rank}/stack")
+        if data.decode() != model.get_stack(rank):
+            raise AssertionError(f"wrong stack of rank {rank}")
+        latencies_s[name].append(latency_s)
+    figures = {name: summarize_latencies(values) for name, values in latencies_s.items()}
+    if model.rank_count <= 4096:
+        start = time.perf_counter()
+        paths = subprocess.check_output(["find", mount / "jobs" / model.name, "-name", "stack"]).split()
+        figures["find"] = summarize_latencies([time.perf_counter() - start])
+        if len(paths) < model.rank_count:
+            raise AssertionError(f"find lists {len(paths)} stacks, expected {model.rank_count} or more")
+    return figures
+
+
+def run_client(paths: list[Path], seed: int, end_time: float) -> list[tuple[int, float, bytes | None]]:
+    """Return each read's index in `paths` and latency, and its result if that has changed."""
+    generator = random.Random(seed)
+    weights = [1 / (index + 1) for index in range(len(paths))]
+    reads: list[tuple[int, float, bytes | None]] = []
+    results: dict[int, bytes] = {}
+    while time.monotonic() < end_time:
+        index = generator.choices(range(len(paths)), weights)[0]
+        latency_s, data = time_read(paths[index])
+        content = data[data.index(b'"status"') :]  # Without the operation's number.
+        is_new = results.get(index) != content
+        results[index] = content
+        reads.append((index, latency_s, data if is_new else None))
+        time.sleep(generator.uniform(0, 2 * MEAN_PAUSE_S))
+    return reads
+
+
+def measure_clients(client: TimedClient, arguments: argparse.Namespace) -> Json:
+    """256 clients that read ranges of ranks with Zipf frequencies, for a tenth of --samples in seconds."""
+    cluster, generator = client.cluster, random.Random(arguments.seed)
+    ranks = range(client.model.rank_count)
+    selections = [ranks, *(range(*sorted(generator.sample(ranks, 2))) for _ in range(SELECTOR_COUNT - 1))]
+    paths = [cluster.mount / cluster.get_job_path("stack", f"{item[0]}-{item[-1]}") for item in selections]
+    with multiprocessing.get_context("fork").Pool(CLIENT_COUNT) as pool:
+        end_time = time.monotonic() + arguments.samples / 10
+        tasks = [(paths, seed, end_time) for seed in range(CLIENT_COUNT)]
+        reads = list(itertools.chain(*pool.starmap(run_client, tasks, chunksize=1)))
+    distinct_results = {data[data.index(b'"status"') :]: (index, data) for index, _, data in reads if data}
+    for index, data in distinct_results.values():
+        client.model.check_stacks(json.loads(data), selected=selections[index])
+    return {"read_count": len(reads), **summarize_latencies([latency_s for _, latency_s, _ in reads])}
+
+
+def measure_copy(client: TimedClient, arguments: argparse.Namespace) -> Json:
+    """Open plus read, alone and while `tgfs cp` repeatedly writes 2 MiB to every node."""
+    cluster = client.cluster
+    source = cluster.directory / "payload"
+    source.write_bytes(os.urandom(COPY_BYTES))
+
+    def draw_path() -> Path:
+        time.sleep(random.uniform(0, 2 * MEAN_PAUSE_S))
+        return cluster.mount / cluster.get_job_path("stack")
+
+    def sample_reads() -> Json:
+        return sample_paths(
+            arguments.samples, draw_path, lambda data: client.model.check_stacks(json.loads(data))
+        )
+
+    figures = {"alone": sample_reads()}
+    with repeat_in_processes(lambda: cluster.run("cp", source, "bench/payload", timeout_s=300), 1):
+        figures["beside_copy"] = sample_reads()
+    return figures
