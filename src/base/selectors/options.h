@@ -33,8 +33,7 @@ struct Quorum {
 };
 
 // See job_survey.h.
-// kLocalJobs lists only the jobs of which a node has a rank.
-enum class SurveyKind : uint8_t { kNone, kJobs, kStates, kJobsAndStates, kLocalJobs };
+enum class SurveyKind : uint8_t { kNone, kJobs, kStates, kJobsAndStates };
 
 struct GroupOptions {
   FilterSpec filter;

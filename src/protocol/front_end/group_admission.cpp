@@ -45,6 +45,7 @@ bool GroupManager::can_batch_open(const Path& path) {
 }
 
 void GroupManager::submit_open(const Path& path, Callback<SharedOpen> on_done) {
+  write_pacer_.record_read(path);
   OpenBatches::Call call{.admission = make_admission_request(path, /*is_lookup=*/false),
                          .request = path,
                          .on_done = std::move(on_done)};
@@ -107,6 +108,7 @@ void GroupManager::finish_batched_open(const Result<SharedOpen>& open, const Ope
 
 void GroupManager::submit_read(const Path& path, ReadCall read, const std::optional<SharedCall>& shared_call,
                                Callback<Report> on_done) {
+  write_pacer_.record_read(path);
   const ReadParameters& parameters = read.parameters;
   const Membership& membership = *parameters.membership;
   ReadBatches::Call call{.admission = {path.options.client_id, read.call_time, path.options.timeout,

@@ -94,12 +94,7 @@ GroupManager::GroupManager(Environment& environment, Coordinator& coordinator,
       control_budget_(std::make_shared<MemoryBudget>("the front end for `ctl`",
                                                      resources_.budget->get_limit_bytes() / 2)),
       job_history_(coordinator.get_roster()),
-      locator_(coordinator, limits,
-               [this](const Path& path) {
-                 lookup_.resolve_path(path, path.options.timeout, [this](const Result<OpenedGroup>& group) {
-                   if (group) coordinator_.remove_group(group->id);
-                 });
-               }),
+      locator_(coordinator, limits),
       lookup_(coordinator, job_history_, locator_, resources_.budget),
       admission_(coordinator, limits),
       open_batches_(admission_, std::bind_front(&GroupManager::run_open_batch, this)),
@@ -108,9 +103,11 @@ GroupManager::GroupManager(Environment& environment, Coordinator& coordinator,
       shared_reads_(coordinator),
       queues_(coordinator, shared_reads_),
       write_window_(coordinator, resources_.budget),
+      write_pacer_(coordinator, limits),
       first_reads_(coordinator, resources_) {
   coordinator.set_notice_handler([this](const EventNotice& notice) {
     for (auto& [handle, subscription] : subscriptions_) subscription.handle_notice(notice);
+    locator_.handle_notice(notice);
   });
 }
 
@@ -606,7 +603,7 @@ void GroupManager::write_group(GroupHandle handle, WriteRequest request, Callbac
         const auto found = handles_.find(handle);
         const bool is_canceled =
             found != handles_.end() && found->second.cancellation_count != cancellation_count;
-        start_write(coordinator_, membership, std::move(write),
+        start_write(coordinator_, write_pacer_, membership, std::move(write),
                     is_canceled ? coordinator_.compute_deadlines({}) : deadlines,
                     [this, leave_queue, leave_window, format, on_done](uint64_t operation,
                                                                        const Accounting& accounting) {

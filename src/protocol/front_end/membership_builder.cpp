@@ -150,7 +150,6 @@ void MembershipBuilder::add_record(const OpenSpan& span, const OpenRecord& recor
   write_access_ = std::max(write_access_, record.write_access);
   is_exclusive_ &= record.is_exclusive;
   is_contestable_ |= record.ranks.is_contestable;
-  has_contestable_claim_ |= record.ranks.has_contestable_claim;
   if (record.scopes == previous_scopes_) return;
   previous_scopes_ = record.scopes;
   for (const SelectorScope& scope : record.scopes) {
@@ -170,16 +169,12 @@ uint64_t MembershipBuilder::count_nodes() const {
                                [](const NodeRuns& entry) { return uint64_t{entry.node_count}; });
 }
 
-bool MembershipBuilder::has_unique_ranks(const std::string& job_name) const {
-  const auto is_ambiguous = [](const auto& absence) { return absence.second.cause.code == ENOTUNIQ; };
-  return !has_contestable_claim_ && nodes_by_resolved_job_.size() == 1 &&
-         nodes_by_resolved_job_.contains(job_name) && history_.get_ambiguous_ranks(job_name).ranks.empty() &&
-         node_failures_.empty() && std::ranges::none_of(absences_, is_ambiguous);
-}
-
-RangeSet MembershipBuilder::find_unproven_ranks(const std::string& job_name, RangeSet ranks) const {
-  // "Not found" needs the response of every node.
-  if (nodes_.empty() || !has_unique_ranks(job_name)) return ranks;
+RangeSet MembershipBuilder::find_absent_ranks(const std::string& job_name, RangeSet ranks) const {
+  // An alias may name another job on another node, and an ambiguity ends only with the answers of all its
+  // nodes.
+  if (nodes_.empty() || nodes_by_resolved_job_.size() != 1 || !nodes_by_resolved_job_.contains(job_name) ||
+      !history_.get_ambiguous_ranks(job_name).ranks.empty())
+    return ranks;
   if (const auto scopes = scopes_.find(0); scopes != scopes_.end()) {
     const auto scope = scopes->second.find("");
     if (scope != scopes->second.end() && scope->second.is_size_known)

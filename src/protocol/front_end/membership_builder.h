@@ -29,13 +29,9 @@ class MembershipBuilder {
   // Call it once. Two members can have one name; see `qualify_duplicates`.
   Result<Membership> build_membership(const Path& path, const Roster& roster, OpenTargets targets);
 
-  // Whether the records so far are of the job with the listed name `job_name`, whose launcher starts each
-  // rank once, and of which no rank is ambiguous.
-  bool has_unique_ranks(const std::string& job_name) const;
-  // Returns those of `ranks` that a node without a record may have.
-  RangeSet find_unproven_ranks(const std::string& job_name, RangeSet ranks) const;
-  // Call it after `build_membership`.
-  RankClaims take_claims() { return std::move(claims_); }
+  // Returns those of `ranks` for which the records so far have no sole claim in the job whose listed name is
+  // `job_name`.
+  RangeSet find_absent_ranks(const std::string& job_name, RangeSet ranks) const;
 
   WriteAccess get_write_access() const { return write_access_; }
   // See OpenRecord::is_exclusive.
@@ -105,7 +101,6 @@ class MembershipBuilder {
   WriteAccess write_access_ = WriteAccess::kNone;
   bool is_exclusive_ = true;
   bool is_contestable_ = false;
-  bool has_contestable_claim_ = false;
 };
 
 // Renames each member whose name occurs more than once to `NODE/NAME`.

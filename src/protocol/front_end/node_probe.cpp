@@ -3,7 +3,10 @@
 namespace tgfs {
 namespace {
 
-constexpr Duration kProbeTimeout = std::chrono::seconds(2);
+// Several times what a read takes where all daemons share a few cores. Most of a small sample may be hung.
+constexpr Duration kMinProbeTimeout = std::chrono::milliseconds(100);
+constexpr Duration kTimeoutPerNode = std::chrono::microseconds(100);
+constexpr Duration kMaxProbeTimeout = std::chrono::seconds(2);
 constexpr uint64_t kMaxSampleSize = 32;
 
 // Returns equidistant elements.
@@ -22,6 +25,8 @@ RangeSet sample_nodes(const RangeSet& nodes) {
 
 GatherId start_probe(Coordinator& coordinator, const RangeSet& nodes, std::function<void()> on_done) {
   const RangeSet sample = sample_nodes(nodes - coordinator.get_roster().get_failed_daemons());
+  const Duration timeout =
+      std::min(kMinProbeTimeout + kTimeoutPerNode * static_cast<int64_t>(nodes.size()), kMaxProbeTimeout);
   const uint64_t number = coordinator.begin_operation();
   const auto id = std::make_shared<GatherId>();
   // A hung node does not delay the result.
@@ -38,7 +43,7 @@ GatherId start_probe(Coordinator& coordinator, const RangeSet& nodes, std::funct
   return *id = coordinator.start_exchange({.operation_number = number,
                                            .body = LookupOperation{},
                                            .targets = sample,
-                                           .deadlines = coordinator.compute_deadlines(kProbeTimeout),
+                                           .deadlines = coordinator.compute_deadlines(timeout),
                                            .on_covered_state = count_replies,
                                            .on_done = std::move(finish_probe)});
 }

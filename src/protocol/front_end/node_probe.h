@@ -6,7 +6,7 @@
 namespace tgfs {
 
 // Sends a lookup of the root to a sample of `nodes`. It follows earlier requests on the same links and event
-// loops. `on_done` runs once, when most of the sample has answered, or when the exchange is finished.
+// loops. `on_done` runs once, when most of the sample has answered, or the exchange has ended.
 GatherId start_probe(Coordinator& coordinator, const RangeSet& nodes, std::function<void()> on_done);
 
 }  // namespace tgfs

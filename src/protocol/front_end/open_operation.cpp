@@ -124,29 +124,17 @@ void start_split_open(Coordinator& coordinator, const std::shared_ptr<SelectorSp
   coordinator.start_exchange(std::move(query));
 }
 
-RangeSet find_unproven_ranks(const OpenContext& context) {
+RangeSet find_absent_ranks(const OpenContext& context) {
   const RangeSet ranks = find_selected_ranks(context.path).value();
-  return context.builder ? context.builder->find_unproven_ranks(context.path.components[1].text, ranks)
-                         : ranks;
+  return context.builder ? context.builder->find_absent_ranks(context.path.components[1].text, ranks) : ranks;
 }
 
-// As `finish_open`, and tells `locator` what the open has shown.
-Result<Membership> finish_located_open(OpenContext& context, JobLocator& locator, TimePoint start_time,
-                                       const Roster& roster, const Coverage& coverage) {
-  if (!context.builder) return finish_open(context, roster, coverage);
-  const bool has_unique_ranks = context.builder->has_unique_ranks(context.path.components[1].text);
-  // The proof takes as long as the search for ambiguous ranks, and gains nothing for most of a session.
-  const uint64_t node_count = context.builder->count_nodes();
-  std::optional<RangeSet> unproven_ranks;
-  if (locator.is_worth_pruning(node_count))
-    unproven_ranks = context.pruned_node_count > 0 ? RangeSet() : find_unproven_ranks(context);
-  auto membership = finish_open(context, roster, coverage);
-  if (unproven_ranks) locator.record_proof(context.path, *unproven_ranks);
-  if (!membership) return membership;
-  locator.record_claims(context.path, start_time, find_answering_nodes(coverage),
-                        context.builder->take_claims(), has_unique_ranks);
-  if (unproven_ranks && unproven_ranks->empty()) locator.renew_leases(context.path, node_count);
-  return membership;
+// The search for absent ranks takes as long as that for ambiguous ones, so an open of most nodes omits it.
+void update_locator(JobLocator& locator, const OpenContext& context) {
+  if (!context.builder || !locator.is_worth_pruning(context.builder->count_nodes())) return;
+  const RangeSet absent_ranks = context.pruned_node_count > 0 ? RangeSet() : find_absent_ranks(context);
+  locator.record_absent_ranks(context.path, absent_ranks);
+  if (absent_ranks.empty()) locator.renew_watches(context.builder->count_nodes());
 }
 
 }  // namespace
@@ -161,15 +149,14 @@ void start_open(Coordinator& coordinator, JobHistory& history, const OpenParamet
                   std::make_shared<MemoryReservation>(budget, memory_use), fallback_budget});
   const uint64_t number = coordinator.begin_operation();
   coordinator.add_group(number);
-  auto report_group = [&coordinator, &history, locator, context, number, start_time = coordinator.get_time(),
+  auto report_group = [&coordinator, &history, locator, context, number,
                        on_done = std::move(on_done)](const Coverage& coverage) {
     // Invariant: the membership is built once, from the replies so far. A node that answers later holds its
     // matches until the close, but is no target of the group's operations.
     coordinator.end_operation(number);
     const Roster& roster = coordinator.get_roster();
-    auto membership = locator != nullptr
-                          ? finish_located_open(*context, *locator, start_time, roster, coverage)
-                          : finish_open(*context, roster, coverage);
+    if (locator != nullptr) update_locator(*locator, *context);
+    auto membership = finish_open(*context, roster, coverage);
     const WriteAccess access = membership ? context->builder->get_write_access() : WriteAccess::kNone;
     const bool is_exclusive = membership && context->builder->is_exclusive();
     context->release_builder();
@@ -197,7 +184,7 @@ void start_open(Coordinator& coordinator, JobHistory& history, const OpenParamet
                      std::move(open));
     return;
   }
-  // A group that takes writes, as one of directories does, relies on no lease.
+  // A group that takes writes, as one of directories does, relies on no earlier answer.
   const bool may_prune = locator != nullptr && mode.value_or(OpenMode::kRead) == OpenMode::kRead &&
                          !path.options.needs_job_names();
   const auto nodes = may_prune ? locator->find_nodes(path) : std::nullopt;
@@ -205,8 +192,9 @@ void start_open(Coordinator& coordinator, JobHistory& history, const OpenParamet
     coordinator.start_exchange(std::move(open));
     return;
   }
+  // Invariant: a rank is absent only by the answer of every node, so a new one is found at once.
   start_pruned_exchange(coordinator, std::move(open), *nodes, [context, locator, nodes = *nodes] {
-    if (!find_unproven_ranks(*context).empty()) return false;
+    if (!find_absent_ranks(*context).empty()) return false;
     context->pruned_node_count = context->targets.size() - nodes.size();
     context->targets = nodes;
     locator->count_pruned_open();

@@ -308,7 +308,7 @@ void PathLookup::query_status(const Path& path, const Path& node_path, const Ran
     if (!answer) return on_done(forward_error(answer));
     if (hints_.size() >= kMaxHintCount) hints_.clear();
     hints_[key] = answer->entries.front().node;
-    if (is_rank) locator_.renew_leases(path, /*node_count=*/1);
+    if (is_rank) locator_.renew_watches(/*node_count=*/1);
     on_done(combine_statuses(path, answer->entries, answer->undecided));
   };
   const Deadlines deadlines =
@@ -322,13 +322,14 @@ void PathLookup::query_status(const Path& path, const Path& node_path, const Ran
       hint != hints_.end() && live_targets.contains(hint->second) ? hint->second : live_targets.front();
   const RangeSet rank_nodes =
       is_rank ? locator_.find_nodes(path).value_or(RangeSet()) & live_targets : RangeSet();
-  const bool is_located = !rank_nodes.empty() && locator_.has_unique_ranks(path);
+  const bool is_located = !rank_nodes.empty();
   query_nodes(
       path, node_path, false, is_located ? rank_nodes : RangeSet::from_value(first_node),
       coordinator_.compute_deadlines(std::min(kHintTimeout, path.options.timeout / 4)), members,
       [this, path, node_path, targets, deadlines, members, is_located, report_status](Result<Answer> answer) {
         // Invariant: a hint can save a round trip, but cannot change the answer. One node cannot
-        // prove that a path is absent, or that no other node has the file, except by a lease.
+        // prove that a path is absent, or that no other node has the file, unless the others have promised
+        // it.
         if (answer && (is_located || is_conclusive(path, answer->entries)))
           return report_status(std::move(answer));
         query_nodes(path, node_path, false, targets, deadlines, members, report_status);

@@ -30,9 +30,6 @@ class PathLookup {
   void stat_member_path(const Path& path, const Members& members, Callback<FileStatus> on_done);
   void list_member_directory(const Path& path, const Members& members, Callback<Listing> on_done);
 
-  // Resolves `path` as an open does, within `timeout`. The receiver removes the group.
-  void resolve_path(Path path, Duration timeout, Callback<OpenedGroup> on_done);
-
  private:
   struct Answer {
     std::vector<ListingEntry> entries;
@@ -41,6 +38,8 @@ class PathLookup {
 
   struct Query;
 
+  // Resolves `path` as an open does, within `timeout`. The receiver removes the group.
+  void resolve_path(Path path, Duration timeout, Callback<OpenedGroup> on_done);
   // `node_path` is what the nodes walk: with `members`, it starts at each of them. A stat ends at the first
   // answer that no other node could change, or else a quarter of the timeout after its first answer.
   void query_nodes(const Path& path, const Path& node_path, bool is_listing, const RangeSet& targets,

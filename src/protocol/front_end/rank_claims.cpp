@@ -71,30 +71,6 @@ RangeSet RankClaims::find_sole_ranks(const std::string& job_name) const {
   return ranks - find_duplicate_ranks(ranges);
 }
 
-RangeSet RankClaims::find_nodes(const RangeSet& ranks) const {
-  if (ranks.empty()) return {};
-  const Range bounds{ranks.front(), ranks.get_ranges().back().end};
-  std::vector<NodeId> nodes;
-  for (const auto& [job_name, runs] : runs_by_job_) {
-    for (const auto& [span, base, run] : runs) {
-      for (uint32_t offset = 0; offset < span.node_count; ++offset) {
-        const uint64_t first = run.get_rank(base + offset * span.number_step, 0);
-        const uint64_t last = first + uint64_t{run.rank_count - 1} * run.stride;
-        if (last < bounds.begin || first >= bounds.end) continue;
-        const auto has_rank = [&, stride = run.stride](const Range& range) {
-          const uint64_t distance = std::max(range.begin, first) - first;
-          return first + (distance + stride - 1) / stride * stride < std::min(range.end, last + 1);
-        };
-        if (std::ranges::any_of(ranks.get_ranges(), has_rank)) nodes.push_back(span.first_node + offset);
-      }
-    }
-  }
-  std::ranges::sort(nodes);
-  RangeSet set;
-  for (const NodeId node : nodes) set.insert(node);
-  return set;
-}
-
 // Invariant: no process stands for a rank that another one claims too, even one that `where` rejected. Two
 // jobs can have one name, and a rank can restart on another node between the two nodes' answers.
 std::vector<RankConflict> RankClaims::find_conflicts(const Membership& membership, const Roster& roster,

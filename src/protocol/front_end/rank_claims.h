@@ -20,8 +20,6 @@ class RankClaims {
   bool has_claim(const QualifiedRank& rank) const;
   // Returns the ranks of `job_name` that exactly one node claims.
   RangeSet find_sole_ranks(const std::string& job_name) const;
-  // Returns the nodes that claim one of `ranks`, of any job.
-  RangeSet find_nodes(const RangeSet& ranks) const;
   uint64_t count_storage_bytes() const { return run_count_ * sizeof(SpanRun); }
 
   // A rank is ambiguous from the time that two nodes claim it until each of them has answered without the

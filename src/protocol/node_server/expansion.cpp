@@ -102,7 +102,6 @@ class PathWalker {
   void enter_rank(const JobRanks& job, std::string_view name) {
     is_exclusive_ = true;
     is_rank_unique_ = job.has_unique_ranks;
-    expansion_.record.ranks.has_contestable_claim |= !is_rank_unique_;
     if (is_merged_)
       claims_.add_claim(rank_.emplace(QualifiedRank{job.name, parse_numeric_name(name).value_or(0)}));
   }

@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "protocol/node_server/job_watcher.h"
 #include "protocol/node_server/operation_runner.h"
 #include "protocol/node_server/query_client.h"
 #include "protocol/node_server/write_record.h"
@@ -61,6 +62,7 @@ class NodeServer final : public ChildDaemon, private NodeResultHandler {
   CallScheduler scheduler_;
   QueryResolver resolver_;
   QueryClient queries_;
+  JobWatcher job_watcher_;
   OperationRunner runner_;
   EventServer events_;
   std::function<Result<std::vector<std::string>>(StopPolicy)> end_stops_;

@@ -25,16 +25,6 @@ class StateCalls final : public CallBatch {
   std::vector<EntryPointer> files_;
 };
 
-// An error counts as a rank, so the node is not pruned.
-bool has_local_rank(Entry& jobs, const std::string& name, Blocking blocking) {
-  const auto directory = jobs.find_child(name, blocking);
-  if (!directory) return true;
-  const auto ranks = (*directory)->list_children(blocking);
-  if (!ranks || !ranks->empty()) return true;
-  const auto job = (*directory)->describe_job(blocking);
-  return !job || !*job || !(*job)->absent_ranks.empty();
-}
-
 }  // namespace
 
 Result<std::vector<std::string>> list_job_names(Entry& root, SurveyKind kind, Blocking blocking) {
@@ -44,10 +34,7 @@ Result<std::vector<std::string>> list_job_names(Entry& root, SurveyKind kind, Bl
   if (!directory) return forward_error(directory);
   auto jobs = (*directory)->list_children(blocking);
   if (!jobs) return forward_error(jobs);
-  for (DirectoryEntry& job : *jobs) {
-    if (kind != SurveyKind::kLocalJobs || has_local_rank(**directory, job.name, blocking))
-      names.push_back(std::move(job.name));
-  }
+  for (DirectoryEntry& job : *jobs) names.push_back(std::move(job.name));
   return names;
 }
 

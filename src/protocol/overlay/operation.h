@@ -15,6 +15,7 @@
 #include "base/sets/member_table.h"
 #include "base/sets/name_run.h"
 #include "base/sets/range_set.h"
+#include "protocol/overlay/job_watch.h"
 #include "protocol/overlay/query_messages.h"
 #include "protocol/overlay/rank_record.h"
 
@@ -244,9 +245,9 @@ struct EventsOperation {
   TGFS_FIELDS(files)
 };
 
-using OperationBody =
-    std::variant<LookupOperation, OpenOperation, ReadOperation, WriteOperation, FetchOperation,
-                 ShutdownOperation, ResolveOperation, HealthCheckOperation, PinOperation, EventsOperation>;
+using OperationBody = std::variant<LookupOperation, OpenOperation, ReadOperation, WriteOperation,
+                                   FetchOperation, ShutdownOperation, ResolveOperation, HealthCheckOperation,
+                                   PinOperation, EventsOperation, JobWatchOperation>;
 
 struct Operation {
   SessionState session;

@@ -83,11 +83,10 @@ struct RankAbsence {
 struct RankRecord {
   std::vector<JobClaims> claims;
   std::vector<RankAbsence> absences;
-  std::string resolved_job_name;       // JobRanks::name of the one job that the path leads to, or empty.
-  bool is_contestable = false;         // A member belongs to a rank that another node may claim too.
-  bool has_contestable_claim = false;  // The same for a claim, with or without a member.
+  std::string resolved_job_name;  // JobRanks::name of the one job that the path leads to, or empty.
+  bool is_contestable = false;    // A member belongs to a rank that another node may claim too.
 
-  TGFS_FIELDS(claims, absences, resolved_job_name, is_contestable, has_contestable_claim)
+  TGFS_FIELDS(claims, absences, resolved_job_name, is_contestable)
 };
 
 }  // namespace tgfs

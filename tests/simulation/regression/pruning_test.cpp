@@ -1,5 +1,4 @@
 // Opens that ask only the nodes of their ranks.
-#include "protocol/front_end/job_locator.h"
 #include "race_fixture.h"
 
 namespace tgfs::simulation {
@@ -10,14 +9,12 @@ constexpr HostIndex kOtherNode = 13;
 
 class PruningTest : public RaceTest {
  protected:
-  PruningTest() : RaceTest({.max_unpruned_node_count = 1}) { model_.job_ranks.has_unique_ranks = true; }
+  PruningTest() : RaceTest({.max_unpruned_node_count = 1}) {}
 
-  // The first open starts the survey, and the second one locates the ranks.
+  // The open starts the survey.
   void locate_ranks(const GroupSpec& spec = kTwoRanks) {
-    for (int index = 0; index < 2; ++index) {
-      recorder_.close_group(open_group(spec));
-      scheduler_.run_for(100ms);
-    }
+    recorder_.close_group(open_group(spec));
+    scheduler_.run_for(100ms);
   }
   Undecided get_undecided(const Group& group) {
     return cluster_.get_front_end().get_group_service().get_undecided(group.handle.value());
@@ -67,34 +64,59 @@ TEST_F(PruningTest, FailedNodeIsNamedAlthoughItHasNoSelectedRank) {
   EXPECT_EQ(get_counter("pruned_opens"), 1);
 }
 
-TEST_F(PruningTest, SecondClaimIsSeenAtOnceUnlessTheLauncherExcludesIt) {
-  model_.job_ranks.has_unique_ranks = false;
+TEST_F(PruningTest, SecondClaimIsSeenAfterOneScan) {
   locate_ranks();
-  recorder_.close_group(open_group(kTwoRanks));
+  add_second_claim();
+  scheduler_.run_for(kJobScanInterval + 20ms);
+  EXPECT_EQ(get_undecided(open_group(kTwoRanks)).missing_members.names, "2");
+}
+
+TEST_F(PruningTest, SecondClaimIsSeenAtOnceByAnOpenForWriting) {
+  locate_ranks();
+  add_second_claim();
+  EXPECT_EQ(get_undecided(open_group({.ranks = {2, 4}})).missing_members.names, "2");
+}
+
+TEST_F(PruningTest, SecondClaimIsSeenAfterTheLossOfItsNotice) {
+  locate_ranks();
+  cluster_.crash_daemon(cluster_.get_parent_host(kOtherNode), /*should_notify_peers=*/false);
+  add_second_claim();
+  scheduler_.run_for(5s);
+  EXPECT_EQ(get_undecided(open_group(kTwoRanks)).missing_members.names, "2");
+}
+
+TEST_F(PruningTest, RestartedNodeIsAsked) {
+  locate_ranks();
+  restart_daemon(kOtherNode);
+  add_second_claim();
+  cluster_.wait_until_healthy(5s);
+  EXPECT_EQ(get_undecided(open_group(kTwoRanks)).missing_members.names, "2");
+}
+
+TEST_F(PruningTest, NodeIsAskedAfterTheEndOfItsWatch) {
+  locate_ranks();
+  scheduler_.run_for(kJobWatchDuration + 2 * kJobScanInterval);
   add_second_claim();
   EXPECT_EQ(get_undecided(open_group(kTwoRanks)).missing_members.names, "2");
 }
 
-TEST_F(PruningTest, SecondClaimDespiteTheLauncherIsSeenByWritesAtOnceAndByReadsAfterTheLease) {
+TEST_F(PruningTest, OpensStayPrunedThroughChangesAndRenewals) {
   locate_ranks();
-  add_second_claim();
-  const TimePoint claim_time = scheduler_.get_time();
-  while (get_undecided(open_group(kTwoRanks)).empty()) {
-    ASSERT_LT(scheduler_.get_time() - claim_time, kLocationLease);
-    scheduler_.run_for(500ms);
+  for (uint32_t index = 1; index <= 50; ++index) {
+    model_.spawn_process(/*node=*/6 + index % 2, /*rank=*/15);
+    scheduler_.run_for(3s);
+    recorder_.close_group(open_group(kTwoRanks));
+    ASSERT_EQ(get_counter("pruned_opens"), index);
   }
-  model_.extra_claims.clear();
-  scheduler_.run_for(2 * kLocationLease);
-  locate_ranks();
-  add_second_claim();
-  EXPECT_EQ(get_undecided(open_group({.ranks = {2, 4}})).missing_members.names, "2");
-  EXPECT_EQ(get_undecided(open_group(kTwoRanks)).missing_members.names, "2");
+  scheduler_.run_for(100ms);
+  pause_daemon(kOtherNode);
+  EXPECT_LT(get_latency(recorder_.open_group(kTwoRanks)), 20ms);
 }
 
 TEST_F(PruningTest, ReadsOfTheWholeSessionCauseNoSurvey) {
   const uint64_t earlier_count = get_counter("operations");
   locate_ranks({.file = "status"});
-  EXPECT_EQ(get_counter("operations") - earlier_count, 2);
+  EXPECT_EQ(get_counter("operations") - earlier_count, 1);
 }
 
 }  // namespace

@@ -78,9 +78,10 @@ void check_recovery(Scheduler& scheduler, Cluster& cluster, Recorder& recorder) 
 RunResult run_seed(uint64_t seed, bool is_tracing, bool has_overload) {
   Scheduler scheduler(seed, is_tracing);
   ClusterOptions options = draw_cluster_options(scheduler, seed);
-  if (has_overload) options.load_limits = {scheduler.draw_one<uint64_t>({1, 32}), scheduler.draw_below(3), 1};
+  if (has_overload)
+    options.load_limits = {scheduler.draw_one<uint64_t>({1, 32}), scheduler.draw_below(3), 1, 1, 1};
   Cluster cluster(scheduler, options);
-  cluster.get_model().job_ranks.has_unique_ranks = has_overload && scheduler.draw_percent(80);
+  cluster.get_model().job_ranks.has_unique_ranks = has_overload && scheduler.draw_percent(50);
   Recorder recorder(scheduler, cluster);
   FaultInjector injector(scheduler, cluster, recorder.get_history());
   std::vector<RandomClient> clients(1 + scheduler.draw_below(3),
