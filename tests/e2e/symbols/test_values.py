@@ -168,3 +168,20 @@ def test_argument_that_only_its_caller_knows(hosts, tmp_path):
     check_files(hosts, {"values/wait_for_halo.neighbors[1]": "5"})
     # The call in `main` has passed 6, but tail calls have replaced that frame.
     assert hosts.session.run("read", "jobs/solver/1/values/even.count").stdout in ("0\n", "<optimized out>\n")
+
+
+def test_one_node_server_reads_the_types_for_all_indexes(hosts, tmp_path):
+    (tmp_path / "main.c").write_text("struct { int sides[2]; } grid = {{4, 5}}; int main(void) { pause(); }")
+    program = build_solver(tmp_path, "gcc -w -g -o solver main.c")
+    hosts.start_hosts([program] * 3)
+
+    def read_side(index):
+        path = f"jobs/solver/@all:format=json:timeout=60s/values/::grid.sides[{index}]"
+        return hosts.session.run_json("read", path)["result"]
+
+    assert read_side(0) == [{"count": 6, "members": "0-5", "content": "4\n"}]
+    node_servers = [hosts.find_processes(index, "tgfsd")[0] for index in range(3)]
+    assert sum(str(program) in [file.path for file in node.open_files()] for node in node_servers) == 1
+    request_count = hosts.get_counter("symbol_requests")
+    assert read_side(1) == [{"count": 6, "members": "0-5", "content": "5\n"}]
+    assert hosts.get_counter("symbol_requests") == request_count
