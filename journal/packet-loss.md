@@ -2,10 +2,91 @@
 
 ## Problem
 
-An open plus read at 2,000 nodes sends 4,000 messages, nearly all of one packet. With 0.1% loss almost every read lost one, and a
-lone packet is repeated only by TCP's timer, after 200 ms. The median went from 32 to 233 ms.
+An open plus read at 2,000 nodes sends 4,000 messages, nearly all of one packet. With 0.1% loss almost every read lost one, and the
+median went from 32 to 233 ms. Nothing follows a lone packet, so no acknowledgment shows the gap, and Linux adds its minimum timeout of
+200 ms to the tail loss probe when one packet is in flight (`tcp_schedule_loss_probe`). A lost SYN costs 1 s.
 
-## Design
+## Designs
 
-A parent probes a link on which a response is overdue with a UDP datagram. The datagrams carry copies of the bytes that TLS has
-already written to the connection, with their offsets. The receiver gives them to libssl, and discards them when TCP delivers them.
+All but the first need to know where a response is due. The protocol says so with an `AwaitedResponse`. Only the parent has a timer,
+because a timer after each reply would wake every node server twice.
+
+1. **A lower timer.** `TCP_RTO_MIN_US` of 12 ms, `TCP_DELACK_MAX_US` of 8 ms and `TCP_RTO_MAX_MS` of 1 s. Linux 4.18 has none of them.
+2. **Probes on the connection.** The parent sends two tiny frames, and the child answers each. They cause selective acknowledgments in
+   both directions, and RACK then retransmits.
+3. **Copies in datagrams** (kept). The parent sends a UDP datagram with the offset up to which it has the child's byte stream, and with
+   the start of its own unacknowledged bytes. The child answers likewise. The bytes are those that TLS has already written to the
+   connection. The receiver gives them to libssl, and discards them when TCP delivers them later.
+
+[The patch](alternatives/low-timer-and-tcp-probes.patch) for 9c917b48 has designs 1 and 2, and the variants of the schedule below, behind
+environment variables.
+
+DTLS and QUIC were not built. OpenSSL 3.0 has no QUIC. DTLS would need a second handshake and a second session for each link, sequence
+numbers to merge its messages with TCP's, and its own fragmentation. Design 3 needs none of that, and no cryptography: TLS already assumes
+that an attacker controls its byte stream. The messages keep their order, the protocol does not know of the second path, and a network
+that blocks UDP leaves plain TCP.
+
+**Its security equals TCP's.** A datagram names its link by 128 bits of the receiver's TLS hello. Whoever can read the connection's packets
+can forge one and make the link fail, as with a forged reset. Responses go only to the address that the link has authenticated or dialed,
+and have at most 16 datagrams.
+
+## Comparison
+
+`bench/run network`, which drops TCP and UDP alike, also on loopback. Cells are p50 / worst in ms. Every answer was checked, and no read
+lacked a rank. The kernel was Linux 7.3 with BBR and 250 ticks a second.
+
+| 16,000 nodes, 100 hosts, 32 idle cores, 40 reads | no loss | 0.1% | 1% | 5% |
+| --- | --- | --- | --- | --- |
+| 1: lower timer | 79 / 83 | 100 / 113 | 114 / 160 | 187 / 1,195 |
+| 3: datagrams, with the kept schedule | 82 / 89 | 84 / 96 | 90 / 95 | 126 / 177 |
+
+| 1,100 nodes, 10 hosts, 4 cores of a loaded machine, 24 reads | no loss | 0.1% | 1% | 5% |
+| --- | --- | --- | --- | --- |
+| 1: lower timer | 46 / 70 | 45 / 60 | 63 / 84 | 98 / 166 |
+| 2: probes on the connection | 41 / 69 | 48 / 110 | 77 / 246 | 387 / 700 |
+| 3: datagrams | 48 / 65 | 41 / 74 | 57 / 169 | 102 / 152 |
+
+Each row is one run. The large run of design 2 was cut off by a time limit.
+
+- Design 1 is good on a new kernel until losses repeat. It sent 9% more segments without loss, and does nothing on 4.18.
+- Design 2 repairs single losses. The probable reason for its tail is that TCP sends no tail loss probe during a recovery, and that the
+  reduced window holds back further probes, so a lost retransmission still waits for the timer. At 1% loss and 32,000 messages, that is
+  three messages of each read. This is from the `tcp_recovery.c` of a 4.19 tree and from later versions of `tcp_output.c`; 4.18 itself was not run.
+- Design 3 sets no socket option that 4.18 lacks, so its figures are those of the default on every kernel.
+
+Design 1 would still help where UDP is blocked and the kernel is new. It was not combined with design 3: a peer with an old kernel delays its
+acknowledgments for longer than that timer, and the failure detector counts TCP's timeouts.
+
+## When to probe
+
+A needless probe costs about as much as a request, and on a saturated machine healthy responses take tens of milliseconds. Each rule was
+switched by itself at 16,000 nodes, as above, in one run each.
+
+| rules | no loss | 0.1% | 1% | 5% | datagrams a read without loss |
+| --- | --- | --- | --- | --- | --- |
+| Only a first delay at the 97th percentile of recent responses, from 2 to 40 ms | 82 / 89 | 115 / 149 | 124 / 152 | 160 / 368 | 701 |
+| With all three rules below | 83 / 88 | 89 / 102 | 95 / 110 | 126 / 348 | 1,316 |
+| All but: the last eighth of the links is probed right after the others have responded | 83 / 88 | 116 / 132 | 126 / 138 | 139 / 353 | 1,115 |
+| All but: for 10 s after a loss, the first delay is twice the time that a probe's answer takes | 84 / 88 | 88 / 96 | 94 / 111 | 138 / 178 | 1,193 |
+| All but: a child that was probed sends its response on both paths (**kept**) | 82 / 89 | 84 / 96 | 90 / 95 | 126 / 177 | 737 |
+
+So the stragglers' rule is the gain, and sending on both paths gains nothing. The shorter delay after a loss shows only where the
+machine is not saturated, as on a real cluster. At 256 nodes with 1% loss, the worst of 60 reads took 36 and 50 ms with it, and 91 and 118 without.
+The cause of the reads of 350 ms at 5% was not found.
+
+## Handshakes
+
+| lost packet | repair |
+| --- | --- |
+| SYN, its answer, or the client's hello | A second connection, on the schedule of the probes. The first one stays, because it may only be distant. |
+| The server's hello | The same, at most four times, and only within 10 s after a repair. Otherwise it looks like a busy daemon, and more handshakes would add to an overload. |
+| The client's last message | A datagram, which the acceptor gives to the handshake. |
+
+Joins await no response in this sense, and still rely on TCP.
+
+## Wrong guesses
+
+- That `tcpi_last_ack_recv` shows a host that hears us. A host whose input is dropped keeps retransmitting, and those packets update it.
+  While TCP times out, only an advancing offset now ends the silence.
+- That the smoothed round trip of a handshake is the link's. A SYN can wait 1 s for ARP, so links use `tcpi_min_rtt`.
+- That the copy of the output costs nothing. See [daemon-profile.md](daemon-profile.md).

@@ -12,6 +12,7 @@ namespace tgfs {
 // A needless probe costs both daemons about as much as a request. So the first one follows when nearly all
 // recent responses had arrived, or nearly all of the current ones have. Later probes follow at intervals in
 // proportion to the wait. After a loss, a peer gets only the time that the answer to a probe takes.
+// See journal/packet-loss.md.
 class ProbeSchedule {
  public:
   static constexpr Duration kMinInterval = std::chrono::milliseconds(2);
