@@ -115,7 +115,14 @@ Finding follow_main_thread(const Evidence& evidence, const JobContext& context) 
 // finding `own`, or is a likely cause of its wait.
 bool is_relevant(const Finding& own, const Finding& other, const JobContext& context) {
   const Thread& thread = other.get_last_thread();
-  if ((thread.is_busy || thread.moved_data == Volume::kBulk) && other.state < State::kDeadlocked) return true;
+  // A framework's event loop sends its metrics in bursts, also in the ranks that wait for other ranks.
+  const bool sends_metrics = thread.is_library_thread && !thread.child_index && !other.call &&
+                             thread.wait.kind == WaitKind::kSocket &&
+                             thread.wait.system_call.starts_with("epoll") &&
+                             context.is_background_thread(thread);
+  if ((thread.is_busy || (thread.moved_data == Volume::kBulk && !sends_metrics)) &&
+      other.state < State::kDeadlocked)
+    return true;
   // Any other thread may be a heartbeat, an event loop or a monitor, unless the rank waits for it.
   if (own.awaits_ranks() || own.state == State::kBlocked || thread.is_orphan ||
       other.state == State::kNeedsSamples)

@@ -70,6 +70,17 @@ TEST(Rules, BlockedRanksPrecedeSmallerClassesOfTheirNeighbors) {
               ElementsAre("3-4"));
 }
 
+TEST(Rules, EventLoopOfALibraryIsProgressUnlessWaitingRanksSendToo) {
+  const std::string sender = make_thread(
+      "thread 1", "advances", "reactor::run",
+      "  moved_data: bulk\n  library_thread: true\n  waits_for: socket\n  system_call: epoll_wait\n");
+  const std::string waiter = make_thread("thread 0", "idle", "save at a.c:5", "  waits_for: condition\n");
+  EXPECT_EQ(diagnose_classes({{"0", waiter + sender}, {"1-2", make_caller("PMPI_Barrier")}}).verdict,
+            Verdict::kProgressing);
+  EXPECT_EQ(diagnose_classes({{"0", waiter + sender}, {"1-2", make_caller("PMPI_Barrier") + sender}}).verdict,
+            Verdict::kStalled);
+}
+
 TEST(Rules, OtherCollectivePrecedesServerRank) {
   EXPECT_THAT(list_suspects(diagnose_classes({{"0", make_caller("PMPI_Recv", "serve at a.c:3")},
                                               {"1-5", make_caller("PMPI_Allreduce")},
