@@ -1,6 +1,7 @@
 #include "provider/python/arrays.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "provider/python/containers.h"
 
@@ -20,7 +21,6 @@ struct ElementType {
   int torch_code = -1;     // c10::ScalarType.
 };
 
-// PyTorch conjugates a complex tensor with a flag, whose position depends on the version.
 constexpr auto kElementTypes = std::to_array<ElementType>({
     {"bool", {Kind::kBoolean, 1}, "?", 11},
     {"int8", {Kind::kSigned, 1}, "b", 1},
@@ -151,6 +151,7 @@ std::optional<Array> read_tensor(ObjectReader& reader, const TensorLayout& tenso
     uint16_t type;
     std::array<uint8_t, 4> device_and_flags;
     uint8_t shape_flags;
+    uint64_t dispatch_keys;
   };
   struct Storage {
     uint64_t data;
@@ -175,7 +176,10 @@ std::optional<Array> read_tensor(ObjectReader& reader, const TensorLayout& tenso
   const auto storage = reader.read_value<Storage>(storage_address + tensor.storage_offset);
   array.device = format_device(storage.device_type, storage.device_index);
   view.address = storage.data + fields.first_index * element_size;
-  if (storage.device_type == 0 && element_size != 0 && type->number.kind != Kind::kComplex &&
+  // The bits of the keys depend on the version. A plain tensor has CPU, Dense and Autocast, and outside of
+  // inference mode two for autograd. A further one, such as Negative or Conjugate, changes the stored values.
+  const int key_count = std::popcount(fields.dispatch_keys);
+  if (storage.device_type == 0 && element_size != 0 && (key_count == 3 || key_count == 5) &&
       is_within_storage(view, element_size, storage.data, storage.byte_count))
     array.number = type->number;
   return array;

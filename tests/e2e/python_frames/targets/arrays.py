@@ -58,12 +58,18 @@ expected["values/state"] = [
 if importlib.util.find_spec("torch"):
     import torch
 
-    tensors = [torch.from_numpy(array) for array in arrays if array.dtype.kind != "c"]
+    tensors = [torch.from_numpy(array) for array in arrays]
     for index, tensor in enumerate(tensors):
         add_expectations(f"tensors[{index}]", tensor.numpy())
     model = torch.nn.Sequential(torch.nn.Linear(3, 2), torch.nn.Linear(2, 1))
     model[0](torch.tensor([1.0, float("nan"), 2.0])).sum().backward()
     brain = torch.tensor([1.5, -3.0], dtype=torch.bfloat16)
+    conjugate = torch.tensor([1 + 2j]).conj()
+    negative = conjugate.imag
+    with torch.inference_mode():
+        inferred = torch.ones(1)
+    for name, value in {"conjugate": "<unavailable>", "negative": "<unavailable>", "inferred": "1.0"}.items():
+        expected[f"values/{name}[0]"] = [value]
     remote = torch.empty(4, 5, device="meta")
     expected["summaries/model.0.weight.grad"] = [
         "shape: [2, 3]",
