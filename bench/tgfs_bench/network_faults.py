@@ -17,6 +17,8 @@ from tgfs_testing.ranges import expand_ranges
 
 # The percentages are defaults.
 FAULTS = {"none": 0, "loss": 1, "blocked_udp": 0, "top_relay_host": 0, "lost_hosts": 10, "hung_nodes": 0.1}
+# No fault: the reads have the option stragglers=skip.
+FAULTS["early"] = 0
 # Longer than a delayed acknowledgment, as the pause between a user's reads is.
 MEAN_PAUSE_S = 0.06
 
@@ -97,9 +99,11 @@ class Samples:
         }
 
 
-def sample_reads(hosts: BridgedHosts, count: int, faulty_daemons: list[str], samples: Samples) -> None:
+def sample_reads(
+    hosts: BridgedHosts, count: int, faulty_daemons: list[str], samples: Samples, is_early: bool = False
+) -> None:
     cluster, model = hosts.cluster, hosts.cluster.model
-    path = cluster.mount / cluster.get_job_path("stack")
+    path = cluster.mount / cluster.get_job_path("stack", **({"stragglers": "skip"} if is_early else {}))
     results: Counter[bytes] = Counter()
     samples.packet_counts.subtract(hosts.count_sent_packets())
     for _ in range(count):
@@ -134,5 +138,7 @@ def measure_network_faults(arguments: argparse.Namespace, workload: Json) -> Jso
                 for name, percent in parse_condition(condition):
                     faulty_daemons += faults.enter_context(inject_fault(hosts, name, percent, generator))
                 read_count = math.ceil(arguments.samples / arguments.rounds)
-                sample_reads(hosts, read_count, faulty_daemons, samples[condition])
+                sample_reads(
+                    hosts, read_count, faulty_daemons, samples[condition], is_early="early" in condition
+                )
     return {condition: condition_samples.summarize() for condition, condition_samples in samples.items()}

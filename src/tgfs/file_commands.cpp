@@ -1,8 +1,11 @@
 #include "tgfs/file_commands.h"
 
+#include <absl/strings/str_split.h>
+
 #include "base/common/text.h"
 #include "base/selectors/path.h"
 #include "client/client.h"
+#include "tgfs/command/early_result.h"
 
 namespace tgfs {
 namespace {
@@ -31,17 +34,54 @@ Result<ExitStatus> list_path(client::Session& session, const Arguments& argument
   return ExitStatus::kPartial;
 }
 
-Result<ExitStatus> read_path(client::Session& session, const Arguments& arguments) {
-  Result<client::File> file = session.open_file(arguments.path, O_RDONLY | TGFS_O_READ_AT_OPEN);
+Result<ExitStatus> read_blocks(client::Session& session, const std::string& path,
+                               const std::function<Status(std::string_view)>& on_block) {
+  Result<client::File> file = session.open_file(path, O_RDONLY | TGFS_O_READ_AT_OPEN);
   if (!file) return forward_error(file);
   std::vector<char> buffer(size_t{512} << 10);
   for (uint64_t offset = 0;;) {
     const Result<size_t> size = file->read(buffer, offset);
     if (!size) return forward_error(size);
     if (*size == 0) return get_exit_status(file->is_complete());
-    if (const Status status = write_output({buffer.data(), *size}); !status) return forward_error(status);
+    if (const Status status = on_block({buffer.data(), *size}); !status) return forward_error(status);
     offset += *size;
   }
+}
+
+// Returns `text` with kSkipStragglersOption, unless it has chosen for itself or is no group with a text
+// result that ends.
+std::optional<std::string> make_early_path(const std::string& text) {
+  const Result<Path> path = parse_path(text);
+  if (!path || path->get_selector_count() == 0 || path->options.format != Format::kText ||
+      path->components.back().text == "events" || text.find(":stragglers=") != std::string::npos)
+    return std::nullopt;
+  std::vector<std::string> components = absl::StrSplit(text, '/');
+  const auto selector = std::ranges::find_if(components, [](const std::string& component) {
+    return component.starts_with('@') && !component.starts_with("@@") && !component.starts_with("@:");
+  });
+  if (selector == components.end()) return std::nullopt;
+  *selector += kSkipStragglersOption;
+  return fmt::to_string(fmt::join(components, "/"));
+}
+
+Result<ExitStatus> read_path(client::Session& session, const Arguments& arguments) {
+  const std::optional<std::string> early_path = make_early_path(arguments.path);
+  bool is_buffered = false;
+  return EarlyResult::run_reader(early_path.has_value(), [&](EarlyResult& early) -> Result<ExitStatus> {
+    is_buffered |= early.skips_stragglers();
+    if (!is_buffered) return read_blocks(session, arguments.path, write_output);
+    std::string text;
+    const auto status = read_blocks(session, early.skips_stragglers() ? *early_path : arguments.path,
+                                    [&text](std::string_view block) {
+                                      text += block;
+                                      return Status();
+                                    });
+    // The first line counts the members by outcome.
+    const bool has_stragglers = status == ExitStatus::kPartial &&
+                                text.find(fmt::format("\n{}: ", kStragglerErrorName)) != std::string::npos;
+    if (!status || !early.begin_output(text.substr(0, text.find('\n')), has_stragglers)) return status;
+    return write_output(text).map([&] { return *status; });
+  });
 }
 
 // Returns fewer than `size` bytes only at the end of the input.

@@ -5,6 +5,7 @@
 #include "base/common/lines.h"
 #include "base/common/parsing.h"
 #include "provider/entry/basic_entries.h"
+#include "tgfs/command/early_result.h"
 #include "tgfs/file_tools/group_report.h"
 
 namespace tgfs::stacks {
@@ -44,8 +45,10 @@ std::string find_listed_job(std::span<const std::string> job_names, const std::s
   return matches.size() == 1 && !may_name_further_job(job_names, requested_job) ? matches.front() : "";
 }
 
-Result<std::string> select_job(client::Session& session, const std::string& requested_job) {
-  const auto listing = session.list_directory("jobs");
+Result<std::string> select_job(client::Session& session, const std::string& requested_job,
+                               bool skips_stragglers) {
+  const auto listing = session.list_directory(
+      skips_stragglers ? fmt::format("nodes/@all{}/jobs", kSkipStragglersOption) : "jobs");
   if (!listing) return forward_error(listing);
   std::vector<std::string> job_names;
   for (const DirectoryEntry& job : listing->entries) job_names.push_back(job.name);

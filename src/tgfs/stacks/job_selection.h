@@ -7,7 +7,8 @@ namespace tgfs::stacks {
 
 // Returns `requested_job`, the only step of the Slurm job `requested_job`, or the only job if `requested_job`
 // is empty. Otherwise the error lists the jobs.
-Result<std::string> select_job(client::Session& session, const std::string& requested_job);
+Result<std::string> select_job(client::Session& session, const std::string& requested_job,
+                               bool skips_stragglers = false);
 
 // Returns the job that `select_job` takes if the nodes list `job_names`, or an empty string.
 std::string find_listed_job(std::span<const std::string> job_names, const std::string& requested_job);

@@ -9,6 +9,7 @@
 #include "base/common/communication_frames.h"
 #include "base/common/error.h"
 #include "base/common/time.h"
+#include "tgfs/command/early_result.h"
 #include "tgfs/command/options.h"
 #include "tgfs/stacks/rank_names.h"
 
@@ -43,6 +44,7 @@ struct Options {
   bool shows_children = false;
   bool merges_by_name = false;
   bool stops_job = false;
+  bool skips_stragglers = false;
   // Adds the first suspect's kernel. It is off because the debugger stops that rank (journal/gpu-jobs.md).
   bool shows_gpu_frames = false;
   std::string evidence_path;                  // Gets the input of the diagnosis.
@@ -65,6 +67,11 @@ struct Options {
     return sample_count > 1 && !stops_job && format != "dot" && format != "folded";
   }
 
+  // Anything else takes longer than a straggler, has an effect, or is meant for a program.
+  bool can_show_early_result() const {
+    return format == "text" && sample_count == 1 && !stops_job && compare_path.empty();
+  }
+
   // One sample in the folded format shows only the size of each class.
   bool needs_class_ranks() const {
     return format != "folded" || sample_count > 1 || shows_children || !compare_path.empty();
@@ -72,8 +79,9 @@ struct Options {
 
   // Returns the path of the directories of `rank_set` in the job. More selector options can be appended.
   std::string format_selection(std::string_view rank_set) const {
-    return fmt::format("{}/@{}:timeout={}", group ? group->path : "jobs/" + job,
-                       escape_selector_set(std::string(rank_set)), timeout);
+    return fmt::format("{}/@{}:timeout={}{}", group ? group->path : "jobs/" + job,
+                       escape_selector_set(std::string(rank_set)), timeout,
+                       skips_stragglers ? kSkipStragglersOption : "");
   }
 };
 

@@ -75,7 +75,8 @@ Result<Report> sample_stopped_job(client::Session& session, const Options& optio
 
 // Opens the stacks unless `file` has them.
 Result<ExitStatus> print_job(client::Session& session, const std::string& session_directory,
-                             const Options& options, std::optional<client::File> file = {}) {
+                             const Options& options, EarlyResult& early,
+                             std::optional<client::File> file = {}) {
   Result<Report> report;
   Result<bool> is_control_complete = true;
   const auto take_samples = [&] {
@@ -100,6 +101,10 @@ Result<ExitStatus> print_job(client::Session& session, const std::string& sessio
     report->unstopped_ranks |= report->sampled_ranks & report->rank_names.parse_set(ranks);
   if (!report->unstopped_ranks.empty()) report->accounting.document["status"] = "partial";
 
+  const bool has_stragglers =
+      std::ranges::count(report->accounting.problems, kStragglerErrorName, &tools::Problem::error_name) > 0;
+  if (!early.begin_output(options.job + encode_value(report->sampled_ranks), has_stragglers))
+    return get_exit_status(report->is_complete());
   report->session_id = read_session_id(session_directory);
   complete_report(session, options, file.value(), *report);
   if (options.format != "text" && !report->unstopped_ranks.empty())
@@ -111,19 +116,20 @@ Result<ExitStatus> print_job(client::Session& session, const std::string& sessio
 }
 
 Result<ExitStatus> print_stacks(client::Session& session, const std::string& session_directory,
-                                Options options) {
+                                Options options, EarlyResult& early) {
+  options.skips_stragglers = early.skips_stragglers();
   // A VM with free page reporting returns free huge pages to its host, and their next use costs several times
   // the page faults that they save (journal/serial-part.md). Child processes inherit this setting, so it
   // follows the start of a temporary session.
   ::prctl(PR_SET_THP_DISABLE, 1UL, 0UL, 0UL, 0UL);
   if (options.selects_group())
     return select_group(session, options).and_then([&] {
-      return print_job(session, session_directory, options);
+      return print_job(session, session_directory, options, early);
     });
   // A job's exact name saves the listing, which reaches every node. The ID of a Slurm job is an alias
   // that can name a different step on each node.
   if (RE2::FullMatch(options.job, R"(\w[\w.-]*)") && !RE2::FullMatch(options.job, R"(\d+)")) {
-    auto status = print_job(session, session_directory, options);
+    auto status = print_job(session, session_directory, options, early);
     if (status || (status.error().code != ENOENT && status.error().code != EHOSTUNREACH)) return status;
   } else if (!options.stops_job) {
     // One node's jobs suggest the choice, and the open returns those of all nodes to confirm it.
@@ -133,12 +139,12 @@ Result<ExitStatus> print_stacks(client::Session& session, const std::string& ses
         guess.job.empty() ? make_error(ENOENT, "no guess") : open_stacks(session, guess, kSurveyJobsFlag);
     const auto survey = file.and_then(&client::File::get_survey);
     if (survey && find_listed_job(survey->job_names, options.job) == guess.job)
-      return print_job(session, session_directory, guess, std::move(*file));
+      return print_job(session, session_directory, guess, early, std::move(*file));
   }
-  const auto job = select_job(session, options.job);
+  const auto job = select_job(session, options.job, options.skips_stragglers);
   if (!job) return forward_error(job);
   options.job = *job;
-  return print_job(session, session_directory, options);
+  return print_job(session, session_directory, options, early);
 }
 
 Result<ExitStatus> run_stacks(const CommandContext& context, const Options& options) {
@@ -153,10 +159,12 @@ Result<ExitStatus> run_stacks(const CommandContext& context, const Options& opti
     return load_report(options.load_path).and_then([&](Report&& report) {
       return print_report(std::move(report), options);
     });
-  return run_in_session(context, options.launch_arguments,
-                        [&](client::Session& session, const std::string& directory) {
-                          return print_stacks(session, directory, options);
-                        });
+  return run_in_session(
+      context, options.launch_arguments, [&](client::Session& session, const std::string& directory) {
+        return EarlyResult::run_reader(options.can_show_early_result(), [&](EarlyResult& early) {
+          return print_stacks(session, directory, options, early);
+        });
+      });
 }
 
 // Each check returns the error message, or an empty string.
