@@ -11,12 +11,10 @@ using namespace std::chrono_literals;
 
 // A joining daemon may have missed the last epochs of its session, whose requests may still be in transit.
 constexpr uint64_t kEpochMargin = 1000;
-// A plan takes time in proportion to the roster, and so does its delay: a launch stays linear. No operation
-// waits for a repair, so that is later, when the operation that met the failure has ended.
-constexpr Duration kJoinPlanDelayPerDaemon = 1us;
-constexpr Duration kRepairPlanDelayPerDaemon = 6us;
-// The relays of one host or rack are found within this time of each other.
-constexpr Duration kMinRepairDelay = 200ms;
+// A whole plan takes time in proportion to the roster, and so does its delay: a launch stays linear.
+constexpr Duration kPlanDelayPerDaemon = 1us;
+// No operation waits for a repair. The relays of one host or rack are found within this time of each other.
+constexpr Duration kRepairDelay = 200ms;
 constexpr Duration kSaveRetryInterval = 1s;
 // A removal that a crash undoes only makes results partial, so a slow disk need not fail it.
 constexpr Duration kMaxRemovalSaveWait = 2s;
@@ -58,6 +56,7 @@ Coordinator::Coordinator(Environment& environment, const Timing& timing, uint64_
           },
           std::bind_front(&Coordinator::handle_stragglers, this)),
       detector_(timing),
+      plan_(fan_out),
       route_(seal_route({})) {
   has_predecessor_ = roster_.get_epoch() != 0;
   roster_.set_epoch(session_.epoch);
@@ -68,6 +67,7 @@ Coordinator::Coordinator(Environment& environment, const Timing& timing, uint64_
   const Duration delay = roster_.is_awaiting_lost_daemons() ? timing.heartbeat_interval : Duration{};
   timers_.emplace(TimerId{get_time() + delay, 0}, [this] {
     roster_.set_awaiting_lost_daemons(false);
+    needs_whole_plan_ = true;
     update_plan();
   });
 }
@@ -106,7 +106,7 @@ void Coordinator::advance_time() {
 void Coordinator::deliver_results() {
   if (router_.get_peers().take_report_flag()) apply_health_report();
   if (roster_.record_cut_off_nodes(router_.take_cut_off_nodes(), get_time(), timing_.suspect_timeout))
-    schedule_plan(kRepairPlanDelayPerDaemon);
+    schedule_plan();
   while (!results_.empty()) {
     ResultEvent event = std::move(results_.front());
     results_.pop_front();
@@ -123,7 +123,7 @@ void Coordinator::apply_health_report() {
   const bool was_isolated = std::exchange(is_isolated_, is_isolated(report, *route_, fan_out_));
   if (was_isolated) min_repair_time_ = get_time() + timing_.heartbeat_interval;
   if (!is_isolated_ && std::exchange(needs_repair_, false))
-    schedule_plan(kRepairPlanDelayPerDaemon, std::max(min_repair_time_, get_time() + kMinRepairDelay));
+    schedule_repair(std::max(min_repair_time_, get_time() + kRepairDelay));
   if (!report.faults.empty() || !roster_.get_failed_daemons().empty()) schedule_health_check({});
 }
 
@@ -277,7 +277,7 @@ void Coordinator::answer_joins(const Status& save_status, const RosterSaver::Joi
 
 void Coordinator::handle_save_result(const Status& status, const RosterSaver::Joins& joins) {
   answer_joins(status, joins);
-  if (router_.get_peers().get_plan().roster != roster_.get_summary()) schedule_plan(kJoinPlanDelayPerDaemon);
+  if (router_.get_peers().get_plan().roster != roster_.get_summary()) schedule_plan();
   if (status || std::exchange(has_save_timer_, true)) return;
   start_timer(get_time() + kSaveRetryInterval, [this] {
     has_save_timer_ = false;
@@ -302,7 +302,7 @@ JoinReply Coordinator::admit_daemon(const Join& join) {
   if (!roster_.get_unknown_nodes().empty()) {
     // The pending operations lack the unknown nodes, so the old daemons must keep refusing them.
     if (had_all_nodes) roster_.set_epoch(++session_.epoch);
-    schedule_plan(kJoinPlanDelayPerDaemon);
+    schedule_plan();
   }
   if (!admission) {
     log_event("refused the join of {}: {}", join.identity.name, admission.error().message);
@@ -313,12 +313,12 @@ JoinReply Coordinator::admit_daemon(const Join& join) {
   if (session_.is_superseded_by(join.epoch, join.front_end_id)) {
     session_.epoch = join.epoch + kEpochMargin;
     roster_.set_epoch(session_.epoch);
-    schedule_plan(kJoinPlanDelayPerDaemon);  // A relay ignores a plan of a lower epoch than its last.
+    schedule_plan();  // A relay ignores a plan of a lower epoch than its last.
   }
   if (admission->needs_plan) {
     if (!detector_.is_idle())
       detector_.record_responses(RangeSet::from_value(roster_.find_daemon(join.identity.name)));
-    schedule_plan(kJoinPlanDelayPerDaemon);
+    schedule_plan();
   }
   JoinReply reply{.offered_generation = admission->offered_generation,
                   .return_path = join.return_path,
@@ -329,9 +329,12 @@ JoinReply Coordinator::admit_daemon(const Join& join) {
   return reply;
 }
 
-void Coordinator::schedule_plan(Duration delay_per_daemon, TimePoint min_time) {
-  const auto daemon_count = static_cast<int64_t>(roster_.get_entries().size());
-  const TimePoint time = std::max(min_time, get_time() + 2ms + daemon_count * delay_per_daemon);
+void Coordinator::schedule_plan() {
+  needs_whole_plan_ = true;
+  schedule_repair(get_time() + 2ms + std::ssize(roster_.get_entries()) * kPlanDelayPerDaemon);
+}
+
+void Coordinator::schedule_repair(TimePoint time) {
   if (plan_timer_ && plan_timer_->first <= time) return;
   if (plan_timer_) cancel_timer(*plan_timer_);
   plan_timer_ = start_timer(time, [this] { update_plan(); });
@@ -340,10 +343,13 @@ void Coordinator::schedule_plan(Duration delay_per_daemon, TimePoint min_time) {
 void Coordinator::update_plan() {
   plan_timer_.reset();
   if (is_exiting_ || roster_.is_awaiting_lost_daemons()) return;
-  roster_.resolve_unknown_nodes();
-  saver_.start_save();
-  roster_.set_parents(plan_parents(roster_, fan_out_));
-  route_ = route_builder_.build_route(roster_);
+  if (std::exchange(needs_whole_plan_, false)) {
+    roster_.resolve_unknown_nodes();
+    saver_.start_save();
+    route_ = plan_.plan_tree(roster_);
+  } else {
+    route_ = plan_.repair_tree(roster_);
+  }
   PeerTable& peers = router_.get_peers();
   const bool has_roster_changed = peers.get_plan().roster != roster_.get_summary();
   peers.set_route(route_, {.version = {session_.epoch, roster_.get_plan_number()},
@@ -361,12 +367,13 @@ void Coordinator::remove_daemons(const NameSet& names, std::function<void(Status
   };
   saver_.save_changes(confirm_removal);
   start_timer(get_time() + kMaxRemovalSaveWait, confirm_removal);
-  schedule_plan(kJoinPlanDelayPerDaemon);
+  schedule_plan();
 }
 
 void Coordinator::send_exit(StopPolicy stop_policy) {
   // Daemons that have joined since the last plan end too.
   roster_.set_awaiting_lost_daemons(false);
+  needs_whole_plan_ = true;
   update_plan();
   is_exiting_ = true;
   router_.get_peers().send_exit(stop_policy);

@@ -146,7 +146,9 @@ class Coordinator final : public StateMachine {
   // A `save_status` that is an error refuses the joins that needed the save.
   void answer_joins(const Status& save_status, const RosterSaver::Joins& joins);
   void handle_save_result(const Status& status, const RosterSaver::Joins& joins);
-  void schedule_plan(Duration delay_per_daemon, TimePoint min_time = {});
+  // After a change of the roster.
+  void schedule_plan();
+  void schedule_repair(TimePoint time);
   void update_plan();
   void schedule_health_check(Duration delay);
   void start_health_checks();
@@ -175,7 +177,7 @@ class Coordinator final : public StateMachine {
   RangeSet checked_nodes_;                     // The targets of the pending health checks.
   TimePoint recheck_time_;
   TimePoint min_repair_time_;
-  RouteBuilder route_builder_;
+  TreePlan plan_;
   RoutePointer route_;
   std::map<GatherId, std::shared_ptr<ActiveExchange>> exchanges_;
   std::deque<ResultEvent> results_;
@@ -191,6 +193,7 @@ class Coordinator final : public StateMachine {
   bool has_detector_timer_ = false;
   bool has_save_timer_ = false;
   bool needs_repair_ = false;
+  bool needs_whole_plan_ = true;
   bool is_isolated_ = false;
   bool is_exiting_ = false;
 };

@@ -212,8 +212,8 @@ Peer* PeerTable::record_message(LinkId link) {
   Peer& peer = *position->second;
   if (!is_connected(peer)) {
     ++connected_count_;
-    max_round_trip_time_ =
-        std::clamp(environment_.get_round_trip_time(link), max_round_trip_time_, kMaxRoundTripTime);
+    peer.round_trip_time = std::min(environment_.get_round_trip_time(link), kMaxRoundTripTime);
+    max_round_trip_time_ = std::max(max_round_trip_time_, *peer.round_trip_time);
     peer.refusal_time.reset();
     peer.error.clear();
   }
@@ -270,8 +270,8 @@ void PeerTable::check_peer(Peer& peer) {
   LinkMonitor& monitor = peer.monitor;
   if (peer.link != kNoLink &&
       (peer.is_awaited || monitor.has_probe() || monitor.get_state() != LinkState::kResponsive)) {
-    LinkEvidence evidence{environment_.get_host_silence(peer.link), false, max_round_trip_time_,
-                          get_load_delay()};
+    const Duration round_trip_time = peer.round_trip_time.value_or(max_round_trip_time_);
+    LinkEvidence evidence{environment_.get_host_silence(peer.link), false, round_trip_time, get_load_delay()};
     evidence.is_in_transit = (monitor.has_probe() || evidence.host_silence > Duration{}) &&
                              environment_.is_link_congested(peer.link);
     monitor.record_evidence(running_time_, evidence, timing_);
@@ -280,7 +280,7 @@ void PeerTable::check_peer(Peer& peer) {
     if (monitor.has_probe() && !peer.overdue_probe) peer.overdue_probe.emplace(environment_, peer.link);
     // A new connection repeats the requests and their replies, which is useless if this daemon is cut off.
     const bool is_urgent = peer.is_awaited && (!monitor.has_response() || has_connectivity(running_time_));
-    if (monitor.needs_new_connection(running_time_, is_urgent, max_round_trip_time_, timing_)) {
+    if (monitor.needs_new_connection(running_time_, is_urgent, round_trip_time, timing_)) {
       disconnect_peer(peer);
       return send_heartbeat(peer);
     }
@@ -315,12 +315,15 @@ bool PeerTable::start_tick() {
 }
 
 void PeerTable::check_peers() {
+  Duration max_round_trip_time{};
   for (auto& [incarnation, peer] : peers_) {
+    max_round_trip_time = std::max(max_round_trip_time, peer.round_trip_time.value_or(Duration{}));
     if (peer.monitored_route) peer.use_time = running_time_;
     // Heartbeats on the links of past bypasses would load a machine that has just returned.
     if (running_time_ - peer.use_time < timing_.heartbeat_interval) check_peer(peer);
     peer.is_awaited = false;
   }
+  if (connected_count_ > 0) max_round_trip_time_ = max_round_trip_time;
   remove_unused_peers(kUnusedIntervalCount * timing_.heartbeat_interval);
   std::erase_if(join_links_, [&](const auto& entry) {
     const auto [link, expiry] = entry.second;

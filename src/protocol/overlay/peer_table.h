@@ -26,6 +26,7 @@ struct Peer {
   Duration reply_time{};                 // Of the last reply to any request.
   Duration overload_end{};               // Until then, the peer is not asked to be a proxy.
   std::optional<Duration> refusal_time;  // Of the first refused connection after its last message.
+  std::optional<Duration> round_trip_time;  // Of its last link that has had a response.
   std::optional<AwaitedResponse> overdue_probe;
   RoutePointer sent_route;
   RoutePointer monitored_route;        // Set while this daemon reports the peer's health.

@@ -520,11 +520,6 @@ uint64_t Roster::count_daemons(Role role, Health health) const {
   return (daemons & (health == Health::kUp ? up_daemons_ : down_daemons_)).size();
 }
 
-void Roster::set_parents(std::span<const NodeId> parents) {
-  for (size_t id = 0; id < entries_.size(); ++id) entries_[id].parent = parents[id];
-  ++plan_number_;
-}
-
 NodeId Roster::find_daemon(const std::string& name) const {
   const auto position = ids_by_name_.find(name);
   return position == ids_by_name_.end() || entries_[position->second].is_removed ? kNoNode : position->second;

@@ -132,8 +132,9 @@ class Roster {
   // Returns whether the tree must be planned again.
   bool apply_report(const HealthReport& report);
   Status remove_daemons(const NameSet& names);
-  void set_parents(std::span<const NodeId> parents);
-  // Counts the calls of `set_parents`.
+  void set_parent(NodeId id, NodeId parent) { entries_[id].parent = parent; }
+  // Follows the `set_parent` calls of each plan.
+  void count_plan() { ++plan_number_; }
   uint32_t get_plan_number() const { return plan_number_; }
   // Lasts as long as the saved roster.
   uint64_t get_session_id() const { return header_.id; }

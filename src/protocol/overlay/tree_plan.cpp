@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <iterator>
 #include <map>
 #include <set>
 #include "base/sets/balanced_tree.h"
@@ -15,6 +16,8 @@ constexpr size_t kAdoptionBatchSize = 8;
 constexpr size_t kMaxLoadFactor = 4;
 // The same for the front end and the orphans of silent relays, because it may be the one that is cut off.
 constexpr size_t kMaxFrontEndLoadFactor = 32;
+
+using Subtree = TreePlan::Subtree;
 
 class TreePlanner {
  public:
@@ -30,22 +33,13 @@ class TreePlanner {
     }
   }
 
-  std::vector<NodeId> plan_tree() && {
+  TreePlan::HealthyTree plan_tree() && {
     attach_to_preferred_parents();
     add_upper_levels();
-    move_orphans();
-    return std::move(parents_);
+    return {std::move(parents_), std::move(subtrees_)};
   }
 
  private:
-  struct Subtree {
-    size_t child_count = 0;
-    size_t height = 0;
-    NodeId lowest_node = kNoNode;
-  };
-  // Relays ordered by their child count.
-  using Candidates = std::set<std::pair<size_t, NodeId>>;
-
   bool is_relay(NodeId id) const { return entries_[id].identity.role == Role::kRelay; }
 
   void attach_child(NodeId child, NodeId parent) {
@@ -119,7 +113,7 @@ class TreePlanner {
 
   void attach_group(std::span<const NodeId> group, std::vector<NodeId>& next_level) {
     NodeId parent = *std::ranges::min_element(
-        group, {}, [this](NodeId id) { return is_relay(id) ? subtrees_[id].child_count : SIZE_MAX; });
+        group, {}, [this](NodeId id) { return is_relay(id) ? subtrees_[id].child_count : UINT32_MAX; });
     if (group.size() > 1 && !spare_relays_.empty()) {
       parent = spare_relays_.back();
       spare_relays_.pop_back();
@@ -134,17 +128,30 @@ class TreePlanner {
     }
   }
 
-  void move_orphans() {
+  const Roster& roster_;
+  std::span<const RosterEntry> entries_;
+  size_t fan_out_;
+  std::vector<NodeId> daemons_;
+  std::vector<NodeId> spare_relays_;
+  std::vector<NodeId> parents_;
+  std::vector<Subtree> subtrees_;
+};
+
+class OrphanMover {
+ public:
+  OrphanMover(const Roster& roster, uint32_t fan_out, TreePlan::HealthyTree tree)
+      : entries_(roster.get_entries()), fan_out_(fan_out), parents_(std::move(tree.parents)), subtrees_(std::move(tree.subtrees)) {}
+
+  // `all_orphans` is sorted. Returns the parent of each daemon.
+  std::vector<NodeId> move_orphans(std::span<const NodeId> all_orphans, std::span<const NodeId> relays) && {
     std::map<size_t, Candidates> candidates_by_height;
     std::map<NodeId, std::vector<NodeId>> orphans_by_parent;
-    for (const NodeId id : daemons_) {
+    for (const NodeId id : all_orphans) {
       const NodeId parent = parents_[id];
-      const bool is_orphan = parent != kNoNode &&
-                             (entries_[parent].has_failed() || entries_[id].avoids_parent(entries_[parent]));
-      if (is_orphan && !keep_adopter(id, parent)) orphans_by_parent[parent].push_back(id);
+      if (!keep_adopter(id, parent) && !is_lost_with_parent(entries_[id], entries_[parent])) orphans_by_parent[parent].push_back(id);
     }
-    for (const NodeId id : daemons_) {
-      if (is_relay(id) && entries_[id].health == Health::kUp)
+    for (const NodeId id : relays) {
+      if (entries_[id].health == Health::kUp)
         candidates_by_height[subtrees_[id].height].emplace(subtrees_[id].child_count, id);
     }
     for (const auto& [parent, orphans] : orphans_by_parent) {
@@ -161,6 +168,18 @@ class TreePlanner {
         }
       }
     }
+    return std::move(parents_);
+  }
+
+ private:
+  // Relays ordered by their child count.
+  using Candidates = std::set<std::pair<size_t, NodeId>>;
+
+  // An adopter would only keep connecting to such a node, which is likely to return with its parent.
+  static bool is_lost_with_parent(const RosterEntry& orphan, const RosterEntry& parent) {
+    return orphan.identity.role == Role::kNode && orphan.health == Health::kSuspect &&
+           parent.health == Health::kSuspect && !orphan.needs_live_parent &&
+           get_host(orphan.identity.address) == get_host(parent.identity.address);
   }
 
   // Each move costs a handshake, so the failure or return of one relay moves no other relay's orphans.
@@ -198,7 +217,7 @@ class TreePlanner {
       return adopter;
     }
     for (NodeId ancestor = parents_[parent]; ancestor != kNoNode; ancestor = parents_[ancestor]) {
-      size_t& child_count = subtrees_[ancestor].child_count;
+      uint32_t& child_count = subtrees_[ancestor].child_count;
       if (entries_[ancestor].has_failed() || child_count >= kMaxLoadFactor * fan_out_) continue;
       child_count += orphan_count;
       return ancestor;
@@ -206,11 +225,8 @@ class TreePlanner {
     return kNoNode;
   }
 
-  const Roster& roster_;
   std::span<const RosterEntry> entries_;
   size_t fan_out_;
-  std::vector<NodeId> daemons_;
-  std::vector<NodeId> spare_relays_;
   std::vector<NodeId> parents_;
   std::vector<Subtree> subtrees_;
   size_t front_end_orphan_count_ = 0;
@@ -218,36 +234,73 @@ class TreePlanner {
 
 }  // namespace
 
-std::vector<NodeId> plan_parents(const Roster& roster, uint32_t fan_out) {
-  return TreePlanner(roster, fan_out).plan_tree();
-}
-
-RoutePointer RouteBuilder::build_route(const Roster& roster) {
-  ChildLists child_lists;
+RoutePointer TreePlan::plan_tree(Roster& roster) {
+  healthy_tree_ = TreePlanner(roster, fan_out_).plan_tree();
+  healthy_children_.clear();
+  relays_.clear();
+  cut_off_daemons_.clear();
   const auto entries = roster.get_entries();
   for (NodeId id = 0; id < entries.size(); ++id) {
-    if (entries[id].has_joined()) child_lists[entries[id].parent].push_back(id);
+    if (!entries[id].has_joined()) continue;
+    healthy_children_[healthy_tree_.parents[id]].push_back(id);
+    if (entries[id].identity.role == Role::kRelay) relays_.push_back(id);
+    if (entries[id].avoided_parents.front() != 0) cut_off_daemons_.push_back(id);
   }
+  parents_ = healthy_tree_.parents;
+  children_ = healthy_children_;
   routes_.resize(entries.size());
-  return seal_route({.children = build_children(roster, child_lists, kNoNode)});
+  is_stale_.assign(entries.size(), true);
+  return repair_tree(roster);
 }
 
-std::vector<RoutePointer> RouteBuilder::build_children(const Roster& roster, const ChildLists& child_lists,
-                                                       NodeId parent) {
-  const auto position = child_lists.find(parent);
-  if (position == child_lists.end()) return {};
+RoutePointer TreePlan::repair_tree(Roster& roster) {
+  const auto entries = roster.get_entries();
+  std::vector<NodeId> orphans;
+  for (const NodeId relay : relays_) {
+    if (entries[relay].has_failed()) std::ranges::copy(healthy_children_[relay], std::back_inserter(orphans));
+  }
+  for (const NodeId id : cut_off_daemons_) {
+    const NodeId parent = healthy_tree_.parents[id];
+    if (parent != kNoNode && !entries[parent].has_failed() && entries[id].avoids_parent(entries[parent]))
+      orphans.push_back(id);
+  }
+  std::ranges::sort(orphans);
+  const std::vector<NodeId> old_parents =
+      std::exchange(parents_, OrphanMover(roster, fan_out_, healthy_tree_).move_orphans(orphans, relays_));
+  for (NodeId id = 0; id < parents_.size(); ++id) {
+    if (is_stale_[id] || parents_[id] != old_parents[id]) roster.set_parent(id, parents_[id]);
+    if (parents_[id] == old_parents[id]) continue;
+    std::vector<NodeId>& old_siblings = children_[old_parents[id]];
+    old_siblings.erase(std::ranges::lower_bound(old_siblings, id));
+    std::vector<NodeId>& siblings = children_[parents_[id]];
+    siblings.insert(std::ranges::lower_bound(siblings, id), id);
+    for (NodeId ancestor : {old_parents[id], parents_[id]}) {
+      for (; ancestor != kNoNode; ancestor = parents_[ancestor]) is_stale_[ancestor] = true;
+    }
+  }
+  roster.count_plan();
+  RoutePointer route = seal_route({.children = build_children(roster, kNoNode)});
+  is_stale_.assign(is_stale_.size(), false);
+  return route;
+}
+
+std::vector<RoutePointer> TreePlan::build_children(const Roster& roster, NodeId parent) {
+  const auto position = children_.find(parent);
+  if (position == children_.end()) return {};
   std::vector<RoutePointer> routes;
   routes.reserve(position->second.size());
   for (const NodeId id : position->second) {
-    const DaemonIdentity& identity = roster.get_entries()[id].identity;
-    std::vector<RoutePointer> children;
-    if (identity.role == Role::kRelay) children = build_children(roster, child_lists, id);
     RoutePointer& route = routes_[id];
-    const uint32_t revival_count = roster.get_entries()[id].revival_count;
-    if (!route || route->incarnation != identity.incarnation || route->children != children ||
-        route->revival_count != revival_count) {
-      route = seal_route(
-          {id, identity.role, identity.incarnation, identity.address, std::move(children), revival_count});
+    if (is_stale_[id]) {
+      const RosterEntry& entry = roster.get_entries()[id];
+      const DaemonIdentity& identity = entry.identity;
+      std::vector<RoutePointer> children;
+      if (identity.role == Role::kRelay) children = build_children(roster, id);
+      if (!route || route->incarnation != identity.incarnation || route->children != children ||
+          route->revival_count != entry.revival_count) {
+        route = seal_route(
+            {id, identity.role, identity.incarnation, identity.address, std::move(children), entry.revival_count});
+      }
     }
     routes.push_back(route);
   }

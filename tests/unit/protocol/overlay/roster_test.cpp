@@ -67,7 +67,7 @@ TEST(RosterTest, SavedRosterStaysSmallWhileADaemonIsReplaced) {
 TEST(RosterTest, ReportedSuspicionOfANodeNeedsConfirmation) {
   Roster roster;
   ASSERT_TRUE(roster.join_daemon({{.name = "cn0", .incarnation = 1}}));
-  roster.set_parents(std::array{kNoNode});
+  roster.count_plan();
   const RangeSet node = RangeSet::from_value(0);
   const HealthReport report{.faults = {{node, Health::kSuspect, "no answer"}}};
   roster.apply_report(report);
