@@ -24,6 +24,13 @@ def test_promises_hold_under_faults(scenario, tmp_path):
     check_history("run", scenario, "--duration", 8, "--timeouts", 5, 0.3, "--output-directory", tmp_path)
 
 
+@pytest.mark.parametrize("scenario", ["daemons", "network"])
+def test_promises_hold_for_early_results(scenario, tmp_path):
+    if scenario == "network" and not can_create_hosts():
+        pytest.skip("creating hosts needs root and Linux namespaces")
+    check_history("run", scenario, "--duration", 8, "--early-share", 0.7, "--output-directory", tmp_path)
+
+
 def test_recordings_attach_to_one_session_in_turn(cluster, tmp_path):
     options = ["--session", cluster.session_directory, "--mount", cluster.mount, "--duration", 2]
     for name in ("first", "second"):

@@ -203,7 +203,7 @@ void Coordinator::advance_detector() {
   // The relays that are lost with the nodes fail with them, so one plan repairs all their levels.
   const RangeSet failed = detector_.find_failed(observed) - roster_.get_failed_daemons();
   if (!(failed & roster_.get_nodes()).empty()) {
-    roster_.record_unreachable(failed, roster_.get_plan_number());
+    roster_.record_unreachable(failed, roster_.get_plan_number(), observed.silent);
     apply_health_report();
   }
   if (!stragglers_.empty() || !detector_.is_idle()) schedule_detector_tick();

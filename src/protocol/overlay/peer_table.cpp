@@ -342,7 +342,7 @@ HealthReport PeerTable::build_report() const {
     const NodeId id = peer.monitored_route->id;
     if (peer.health != Health::kUp) {
       failed_daemons[{peer.health, describe_failure(peer)}].insert(id);
-    } else if (peer.report) {
+    } else if (peer.report && !peer.monitor.is_silent()) {
       report.up.insert(id);
       // A report for an earlier route may describe daemons that have since moved or been replaced.
       if (peer.report->route_digest != peer.monitored_route->digest) continue;

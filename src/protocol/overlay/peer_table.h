@@ -23,9 +23,9 @@ struct Peer {
   bool is_awaited = false;      // An operation has waited for it since the last tick.
   Duration use_time{};          // When an operation or the monitored route last needed the peer.
   Duration heartbeat_time{};
-  Duration reply_time{};                 // Of the last reply to any request.
-  Duration overload_end{};               // Until then, the peer is not asked to be a proxy.
-  std::optional<Duration> refusal_time;  // Of the first refused connection after its last message.
+  Duration reply_time{};                    // Of the last reply to any request.
+  Duration overload_end{};                  // Until then, the peer is not asked to be a proxy.
+  std::optional<Duration> refusal_time;     // Of the first refused connection after its last message.
   std::optional<Duration> round_trip_time;  // Of its last link that has had a response.
   std::optional<AwaitedResponse> overdue_probe;
   RoutePointer sent_route;

@@ -116,7 +116,7 @@ class Roster {
   // Records daemons that no path of an operation could reach. `apply_report` makes each one suspect as soon
   // as no parent reports it as up, unless `record_replies` names it first. The operation used the route of
   // `plan_number`.
-  void record_unreachable(const RangeSet& daemons, uint32_t plan_number);
+  void record_unreachable(const RangeSet& daemons, uint32_t plan_number, const RangeSet& silent_daemons = {});
   // `nodes` are up, although a parent that hangs may still report them.
   void record_replies(const RangeSet& nodes, uint32_t plan_number);
   // Returns the nodes that a parent reports as failed, although no operation has failed to reach them.
@@ -211,6 +211,7 @@ class Roster {
   RangeSet failed_daemons_;
   RangeSet down_daemons_;
   RangeSet unreachable_daemons_;
+  RangeSet silent_daemons_;  // Those of them whose hosts were silent.
   RangeSet reported_faults_;
   RangeSet unconfirmed_faults_;  // Reported by a parent, but no operation has failed to reach them since.
   RangeSet unchecked_nodes_;  // The unmonitored ones that the current round of health checks has yet to ask.

@@ -140,7 +140,10 @@ class TreePlanner {
 class OrphanMover {
  public:
   OrphanMover(const Roster& roster, uint32_t fan_out, TreePlan::HealthyTree tree)
-      : entries_(roster.get_entries()), fan_out_(fan_out), parents_(std::move(tree.parents)), subtrees_(std::move(tree.subtrees)) {}
+      : entries_(roster.get_entries()),
+        fan_out_(fan_out),
+        parents_(std::move(tree.parents)),
+        subtrees_(std::move(tree.subtrees)) {}
 
   // `all_orphans` is sorted. Returns the parent of each daemon.
   std::vector<NodeId> move_orphans(std::span<const NodeId> all_orphans, std::span<const NodeId> relays) && {
@@ -148,7 +151,8 @@ class OrphanMover {
     std::map<NodeId, std::vector<NodeId>> orphans_by_parent;
     for (const NodeId id : all_orphans) {
       const NodeId parent = parents_[id];
-      if (!keep_adopter(id, parent) && !is_lost_with_parent(entries_[id], entries_[parent])) orphans_by_parent[parent].push_back(id);
+      if (!keep_adopter(id, parent) && !is_lost_with_parent(entries_[id], entries_[parent]))
+        orphans_by_parent[parent].push_back(id);
     }
     for (const NodeId id : relays) {
       if (entries_[id].health == Health::kUp)
@@ -298,8 +302,8 @@ std::vector<RoutePointer> TreePlan::build_children(const Roster& roster, NodeId 
       if (identity.role == Role::kRelay) children = build_children(roster, id);
       if (!route || route->incarnation != identity.incarnation || route->children != children ||
           route->revival_count != entry.revival_count) {
-        route = seal_route(
-            {id, identity.role, identity.incarnation, identity.address, std::move(children), entry.revival_count});
+        route = seal_route({id, identity.role, identity.incarnation, identity.address, std::move(children),
+                            entry.revival_count});
       }
     }
     routes.push_back(route);

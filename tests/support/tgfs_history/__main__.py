@@ -34,6 +34,7 @@ def create_record_parser() -> argparse.ArgumentParser:
     add_option("--clients", dest="client_count", type=int, help="concurrent clients (default: 4)")
     add_option("--interval", dest="interval_s", type=float, help="mean seconds between calls (default: 0.05)")
     add_option("--timeouts", dest="timeouts_s", type=float, nargs="+", help="in seconds (default: 5)")
+    add_option("--early-share", type=float, help="of the opens, which have stragglers=skip (default: 0)")
     add_option("--seed", type=int, help="determines the random choices (default: 0)")
     return parser
 

@@ -115,6 +115,8 @@ class Client:
         identifier = next(self._identifiers)
         directory = f"groups/{group}" if group else f"jobs/{self._options.job}"
         selector = _format_selector(ranks, timeout_s) + f":quorum={quorum}"
+        if self._options.early_share and self._random.random() < self._options.early_share:
+            selector += ":stragglers=skip"
         if file_name == "status":
             selector += ":filter=sum:field=rank"
         with self._record_call(

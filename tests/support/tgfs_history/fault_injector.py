@@ -11,7 +11,7 @@ from typing import Protocol
 from tgfs_history.events import SUPERVISED_ROLE, Fault
 
 CONCURRENT_FAULT_COUNT = 3
-# Each side of the hedge delay (0.25 s), of suspicion (2 to 3 s) and of the rejoin timeout (8 s).
+# Each side of the hedge delay (0.25 s), of suspicion (1 to 5 s) and of the rejoin timeout (8 s).
 DURATIONS_S = (0.02, 0.1, 0.3, 0.3, 0.7, 1.5, 2.5, 3.5, 10)
 ROLE_WEIGHTS = {"front_end": 1, SUPERVISED_ROLE: 4, "relay": 6, "node": 4}
 

@@ -1,6 +1,7 @@
 """Checks that healthy members contribute. A system that names every member as absent keeps all promises."""
 
 from collections.abc import Iterator
+from itertools import filterfalse
 
 from tgfs_history.events import SUPERVISED_ROLE, Event, Fault, History, Violation
 from tgfs_testing import expand_names
@@ -10,8 +11,14 @@ NODE_RECOVERY_S = 3
 NETWORK_RECOVERY_S = 15
 
 
+def _may_have_skipped_stragglers(event: Event) -> bool:
+    """A busy host can make a healthy node a straggler. The promises hold for such a call too."""
+    has_straggler = any(error["error"] == "EINPROGRESS" for error in event.report.get("errors", ()))
+    return ":stragglers=skip" in event.path and (has_straggler or not event.report)
+
+
 def check_completeness(history: History) -> Iterator[Violation]:
-    for event in history.events:
+    for event in filterfalse(_may_have_skipped_stragglers, history.events):
         if event.is_partial:
             yield Violation("liveness", f"{event}: the answer is partial: missing {event.missing_nodes}")
         elif event.error == "EHOSTUNREACH" or event.report.get("status") == "partial":
@@ -42,7 +49,7 @@ def check_absences(history: History) -> Iterator[Violation]:
     for event in history.events:
         if event.kind == "select" or (event.kind == "open" and event.descriptor == event.group):
             group_opens[event.group] = event
-    for event in history.events:
+    for event in filterfalse(_may_have_skipped_stragglers, history.events):
         for node in expand_names(event.missing_nodes):
             if not _is_absence_explained(history.faults, node, event, event):
                 yield Violation("liveness", f"{event}: the healthy node {node} is missing")

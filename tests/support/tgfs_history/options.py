@@ -19,6 +19,7 @@ class RecorderOptions:
     client_count: int = 4
     interval_s: float = 0.05  # The mean delay between the calls of one client.
     timeouts_s: Sequence[float] = (5,)
+    early_share: float = 0  # Of the opens, which then have stragglers=skip.
     seed: int = 0
 
 

@@ -30,7 +30,8 @@ size_t compute_max_child_count(size_t node_count, size_t relay_count, uint32_t f
   TreePlan(fan_out).plan_tree(roster);
   std::map<NodeId, size_t> child_counts;
   size_t max_count = 0;
-  for (const RosterEntry& entry : roster.get_entries()) max_count = std::max(max_count, ++child_counts[entry.parent]);
+  for (const RosterEntry& entry : roster.get_entries())
+    max_count = std::max(max_count, ++child_counts[entry.parent]);
   return max_count;
 }
 
@@ -48,7 +49,8 @@ TEST(TreePlanTest, RepairEqualsAWholePlan) {
   plan.plan_tree(roster);
   for (int step = 0; step < 300; ++step) {
     RangeSet failed;
-    for (uint32_t count = random() % 40; count > 0; --count) failed.insert(random() % (kNodeCount + kRelayCount));
+    for (uint32_t count = random() % 40; count > 0; --count)
+      failed.insert(random() % (kNodeCount + kRelayCount));
     roster.record_unreachable(failed, roster.get_plan_number());
     roster.apply_report({.up = RangeSet::from_range(0, kNodeCount + kRelayCount) - failed});
     Roster copy = roster;
