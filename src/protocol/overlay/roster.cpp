@@ -415,7 +415,8 @@ RangeSet Roster::find_replaced_daemons(const RangeSet& daemons, uint32_t plan_nu
   return replaced;
 }
 
-void Roster::record_unreachable(const RangeSet& daemons, uint32_t plan_number, const RangeSet& silent_daemons) {
+void Roster::record_unreachable(const RangeSet& daemons, uint32_t plan_number,
+                                const RangeSet& silent_daemons) {
   silent_daemons_ = ((silent_daemons_ & unreachable_daemons_) - daemons) | (silent_daemons & daemons);
   unconfirmed_faults_ -= daemons;
   // The failure of one incarnation is no evidence about its successor.
@@ -489,7 +490,9 @@ bool Roster::apply_report(const HealthReport& report) {
   // The parents of these nodes have failed too, as on one hung machine. Each new parent presumes its children
   // up, so operations would otherwise wait for them once for each level.
   (unreachable_daemons_ - report.up).for_each([&](uint64_t id) {
-    apply_health(id, Health::kSuspect, silent_daemons_.contains(id) ? "no answer from its host" : "no answer to an operation, or from its parent");
+    apply_health(id, Health::kSuspect,
+                 silent_daemons_.contains(id) ? "no answer from its host"
+                                              : "no answer to an operation, or from its parent");
   });
   return has_relay_changed;
 }
