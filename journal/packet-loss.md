@@ -90,3 +90,5 @@ Joins await no response in this sense, and still rely on TCP.
   While TCP times out, only an advancing offset now ends the silence.
 - That the smoothed round trip of a handshake is the link's. A SYN can wait 1 s for ARP, so links use `tcpi_min_rtt`.
 - That the copy of the output costs nothing. See [daemon-profile.md](daemon-profile.md).
+- That waits on one link rarely overlap. With 16 clients at 1,000 nodes they nearly always do, and the daemons sent 42,000 datagrams in 6 s.
+  Since each response postpones the link's next probe, they send 12,000. The latencies did not differ.

@@ -23,7 +23,7 @@ constexpr Duration kMaxUnconfirmedInterval = std::chrono::seconds(1);
 
 void ProbeSchedule::begin_wait(LinkId link, Duration round_trip_time, TimePoint now) {
   Wait& wait = waits_[link];
-  wait.is_sample &= ++wait.count == 1;
+  if (++wait.count == 1) wait.sample_start_time = now;
   wait.round_trip_time = round_trip_time;
   wait.start_time = now;
   max_link_count_ = std::max(max_link_count_, waits_.size());
@@ -32,11 +32,17 @@ void ProbeSchedule::begin_wait(LinkId link, Duration round_trip_time, TimePoint 
 
 void ProbeSchedule::end_wait(LinkId link, TimePoint now) {
   Wait* wait = find_wait(link);
-  if (wait == nullptr || --wait->count > 0) return;
-  if (wait->is_sample) {
-    const bool is_late = now - wait->start_time > first_delay_ + 2 * wait->round_trip_time;
+  if (wait == nullptr) return;
+  if (wait->sample_start_time != kNever) {
+    const bool is_late = now - wait->sample_start_time > first_delay_ + 2 * wait->round_trip_time;
     first_delay_ += is_late ? first_delay_ / kIncreaseDivisor : -first_delay_ / kDecreaseDivisor;
     first_delay_ = std::clamp(first_delay_, kMinInterval, kMaxFirstDelay);
+  }
+  if (--wait->count > 0) {
+    // A link that keeps delivering responses needs no probes.
+    wait->sample_start_time = now;
+    wait->unconfirmed_time = kNever;
+    return set_probe_time(*wait, now + get_first_delay(*wait, now));
   }
   remove_link(link);
   if (waits_.size() <= std::max<size_t>(max_link_count_ / kStragglerCountDivisor, 1))
@@ -62,7 +68,7 @@ void ProbeSchedule::remove_link(LinkId link) {
 void ProbeSchedule::record_connection(LinkId link, Duration round_trip_time, TimePoint now) {
   Wait* wait = find_wait(link);
   if (wait == nullptr) return;
-  *wait = {.count = wait->count, .is_sample = false, .round_trip_time = round_trip_time, .start_time = now};
+  *wait = {.count = wait->count, .round_trip_time = round_trip_time, .start_time = now};
   record_output(link, now);
 }
 
@@ -93,7 +99,7 @@ void ProbeSchedule::record_confirmation(LinkId link, TimePoint now) {
 
 void ProbeSchedule::record_loss(LinkId link, TimePoint now) {
   lossy_until_ = now + kLossMemory;
-  if (Wait* wait = find_wait(link)) wait->is_sample = false;
+  if (Wait* wait = find_wait(link)) wait->sample_start_time = kNever;
 }
 
 std::vector<LinkId> ProbeSchedule::take_due_links(TimePoint now) {

@@ -45,9 +45,10 @@ class ProbeSchedule {
  private:
   struct Wait {
     uint32_t count = 0;
-    bool is_sample = true;  // For `first_delay_`. False if the wait has another cause than the peer.
     Duration round_trip_time{};
-    TimePoint start_time;
+    TimePoint start_time;  // Of the newest wait.
+    // The next response's delay from this time adjusts `first_delay_`. kNever after a loss or a handshake.
+    TimePoint sample_start_time = kNever;
     TimePoint probe_time = kNever;
     TimePoint last_probe_time = kNever;   // Until its confirmation.
     TimePoint unconfirmed_time = kNever;  // Of the first probe since the last confirmation.

@@ -105,6 +105,18 @@ TEST_F(ProbeScheduleTest, DistantPeerHasTimeToAnswer) {
   EXPECT_EQ(advance_time(600ms), 1);
 }
 
+TEST_F(ProbeScheduleTest, BusyLinkThatKeepsRespondingIsRarelyProbed) {
+  run_operations(50, 1ms);
+  schedule_.begin_wait(1, {}, now_);
+  size_t probe_count = 0;
+  for (int index = 0; index < 1000; ++index) {
+    schedule_.begin_wait(1, {}, now_);
+    probe_count += advance_time(10ms, /*should_confirm=*/true);
+    schedule_.end_wait(1, now_);
+  }
+  EXPECT_LT(probe_count, 100);
+}
+
 TEST_F(ProbeScheduleTest, ProbesEndWithTheLastOfOverlappingWaits) {
   schedule_.begin_wait(1, {}, now_);
   schedule_.begin_wait(1, {}, now_);
