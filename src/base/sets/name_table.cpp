@@ -157,9 +157,11 @@ std::vector<NameRun> NameTable::find_missing(std::span<const NameRun> expected) 
 
 std::vector<NameRun> NameTable::select_runs(const RangeSet& indexes) const {
   std::vector<NameRun> selected;
+  if (indexes.size() == size()) selected.reserve(data_->runs.size());
   for (const Range& range : indexes.get_ranges()) {
+    size_t run_index = range.begin < size() ? data_->find_run(range.begin) : 0;
     for (uint64_t index = range.begin; index < std::min<uint64_t>(range.end, size());) {
-      const size_t run_index = data_->find_run(index);
+      while (data_->offsets[run_index + 1] <= index) ++run_index;
       NameRun& run = selected.emplace_back(data_->runs[run_index]);
       run.first += (index - data_->offsets[run_index]) * run.stride;
       run.count = static_cast<uint32_t>(std::min<uint64_t>(range.end, data_->offsets[run_index + 1]) - index);

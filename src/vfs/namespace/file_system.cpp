@@ -213,6 +213,7 @@ Result<OpenFilePointer> FileSystem::restore_file(std::string_view path, int flag
   const bool has_members = route->subtree == distributed_.get() ||
                            (route->subtree == groups_.get() && route->path.components.size() > 3);
   if (!saved.checkpoint.empty()) {
+    route->path.options.client_id = saved.client_id;
     file = restore_member_file(context_, route->path.options, saved.checkpoint);
   } else if (!has_members && !has_literal_component(route->path, 1, "last")) {
     route->subtree->open_file(route->path, flags, [&file](Result<OpenFilePointer> opened) {  // Ends at once.
