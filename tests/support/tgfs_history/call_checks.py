@@ -77,10 +77,19 @@ def _is_outage_error(event: Event, faults: list[Fault]) -> bool:
     return is_lost_change and _compute_outage(replacements, event.start, event.end) > 0
 
 
+def _has_served_another_call(timeout: Event, events: list[Event]) -> bool:
+    """Return whether the front end ran a whole call while the client of `timeout` waited past its deadline."""
+    start = timeout.end - DEADLINE_TOLERANCE_S
+    end = timeout.start + timeout.timeout_s + DEADLINE_TOLERANCE_S * 0.8
+    return any(
+        event.report and not event.error and start <= event.start and event.end <= end for event in events
+    )
+
+
 def check_errors(history: History, tolerance_s: float) -> Iterator[Violation]:
     """Only a front end that hangs, or has crashed without a supervisor, gives no result.
 
-    If `tolerance_s` allows it, a few calls may time out on a front end that was not scheduled.
+    If `tolerance_s` allows it, a few calls may time out on a front end that served nobody meanwhile.
     """
     connection_times: dict[int, float] = {}
     unscheduled_count = MAX_UNSCHEDULED_CALL_COUNT if tolerance_s > DEADLINE_TOLERANCE_S else 0
@@ -91,7 +100,11 @@ def check_errors(history: History, tolerance_s: float) -> Iterator[Violation]:
             continue
         if _compute_overlap(history.faults, "kill", connection_times[event.client], event.end):
             continue
-        if _is_full_timeout(event) and unscheduled_count > 0:
+        if (
+            _is_full_timeout(event)
+            and unscheduled_count > 0
+            and not _has_served_another_call(event, history.events)
+        ):
             unscheduled_count -= 1
             continue
         yield Violation("promise 5", f"{event}: failed with {event.error}: {event.message}")

@@ -226,6 +226,15 @@ def test_pause_does_not_explain_an_early_timeout_or_a_hang(history, call_duratio
     history.expect_violation("promise 5", "ETIMEDOUT")
 
 
+def test_tolerance_excuses_no_timeout_at_a_front_end_that_serves_others(history):
+    read = history.add_event("read", "a", error="ETIMEDOUT")
+    read.end = read.start + 5.26
+    assert check_history(history, tolerance_s=2) == []
+    other_read = history.read_sum("b", 28)
+    other_read.start, other_read.end = read.start + 5.1, read.start + 5.15
+    assert ["ETIMEDOUT" in violation.message for violation in check_history(history, tolerance_s=2)] == [True]
+
+
 def test_replacement_of_the_front_end_excuses_only_the_outcome_of_a_write(history):
     write = history.write_mark("a", 1, ok="", unknown="0-7")
     write.report["operation"] = 0
