@@ -45,6 +45,25 @@ std::multiset<std::string> get_ok_members(const Operation& operation) {
   return members;
 }
 
+nlohmann::json convert_tree_to_classes(const nlohmann::json& nodes, bool has_role_frames) {
+  std::vector<std::string> contents;
+  std::vector<uint64_t> ending_counts;
+  for (const nlohmann::json& node : nodes) {
+    const nlohmann::json& parent = node.at("parent");
+    const std::string frame = node.value("frame", "") + '\n';
+    contents.push_back(parent.is_null() ? (has_role_frames ? "" : frame) : contents.at(parent) + frame);
+    ending_counts.push_back(node.at("count"));
+    if (!parent.is_null()) ending_counts.at(parent) -= ending_counts.back();
+  }
+  nlohmann::json classes = nlohmann::json::array();
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    const std::string members = nodes.at(index).at("members");
+    if (ending_counts[index] != 0 || !members.empty())
+      classes.push_back({{"count", ending_counts[index]}, {"members", members}, {"content", contents[index]}});
+  }
+  return classes;
+}
+
 }  // namespace
 
 void Checker::check_open(const Operation& operation, const Result<std::string>& folded_members,
@@ -97,7 +116,9 @@ void Checker::check_report(Operation& operation, const Result<Report>& report) {
                      report.error().message);
     return;
   }
-  const auto json = nlohmann::json::parse(join_chunks(report->content.render_chunks()));
+  auto json = nlohmann::json::parse(join_chunks(report->content.render_chunks()));
+  if (const std::string filter = json.value("filter", ""); filter == "tree" || filter == "threads")
+    json["result"] = convert_tree_to_classes(json.at("result"), /*has_role_frames=*/filter == "threads");
   if (scheduler_.is_tracing())
     scheduler_.print_trace("{} {}", json.at("members").dump(), json.at("errors").dump());
   check_accounting(operation, json, report->is_complete());
