@@ -59,7 +59,8 @@ nlohmann::json convert_tree_to_classes(const nlohmann::json& nodes, bool has_rol
   for (size_t index = 0; index < nodes.size(); ++index) {
     const std::string members = nodes.at(index).at("members");
     if (ending_counts[index] != 0 || !members.empty())
-      classes.push_back({{"count", ending_counts[index]}, {"members", members}, {"content", contents[index]}});
+      classes.push_back(
+          {{"count", ending_counts[index]}, {"members", members}, {"content", contents[index]}});
   }
   return classes;
 }

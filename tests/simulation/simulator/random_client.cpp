@@ -107,7 +107,8 @@ GroupSpec RandomClient::draw_spec() {
   if (spec.filter == "classes" && scheduler_.draw_percent(10))
     spec.max_bytes = scheduler_.draw_one({10, 100, 2500});
   // These merge their contents during the fetch.
-  if (spec.file == "stack" && scheduler_.draw_percent(30)) spec.filter = scheduler_.draw_one({"tree", "threads"});
+  if (spec.file == "stack" && scheduler_.draw_percent(30))
+    spec.filter = scheduler_.draw_one({"tree", "threads"});
   if (scheduler_.draw_percent(30)) {
     const uint32_t rank_count = cluster_.get_options().model.rank_count;
     spec.ranks.begin = scheduler_.draw_below(rank_count);
