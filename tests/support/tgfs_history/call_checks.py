@@ -78,7 +78,7 @@ def _is_outage_error(event: Event, faults: list[Fault]) -> bool:
 
 
 def _has_served_another_call(timeout: Event, events: list[Event]) -> bool:
-    """Return whether the front end ran a whole call while the client of `timeout` waited past its deadline."""
+    """Return whether the front end ran a whole call while `timeout` was past its deadline."""
     start = timeout.end - DEADLINE_TOLERANCE_S
     end = timeout.start + timeout.timeout_s + DEADLINE_TOLERANCE_S * 0.8
     return any(

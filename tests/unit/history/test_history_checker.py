@@ -34,7 +34,10 @@ class ForgedHistory(History):
             "status": "partial" if absent or missing else "complete",
             "member_count": sum(map(count_ranks, members.values())),
             "members": members,
-            "errors": [{"members": ranks, "nodes": "sim1", "message": ""} for ranks in absent.values()],
+            "errors": [
+                {"members": ranks, "nodes": "sim1", "error": "EIO", "message": ""}
+                for ranks in absent.values()
+            ],
             "missing_nodes": "",
             "missing_members": missing,
         }
