@@ -105,7 +105,9 @@ def measure_clients(client: TimedClient, arguments: argparse.Namespace) -> Json:
     distinct_results = {data[data.index(b'"status"') :]: (index, data) for index, _, data in reads if data}
     for index, data in distinct_results.values():
         client.model.check_stacks(json.loads(data), selected=selections[index])
-    return {"read_count": len(reads), **summarize_latencies([latency_s for _, latency_s, _ in reads])}
+    counters = cluster.run_json("status", "--format", "json")["counters"]
+    figures = {name: counters.get(name) for name in ("operations", "delayed_calls", "batched_calls")}
+    return {"read_count": len(reads), **figures, **summarize_latencies([latency_s for _, latency_s, _ in reads])}
 
 
 def measure_copy(client: TimedClient, arguments: argparse.Namespace) -> Json:

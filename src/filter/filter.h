@@ -140,8 +140,6 @@ class Collector {
   virtual std::optional<uint64_t> count_members() const { return std::nullopt; }
   // Returns how many bytes of contents the output has beyond one copy of each.
   virtual uint64_t count_repeated_bytes() { return 0; }
-  // Returns about twice the time that an idle core takes to render a short content, in the slowest format.
-  virtual Duration estimate_render_time_per_content() const { return std::chrono::nanoseconds(1200); }
 };
 
 // `map_members` is for one thread, and the other calls for any. States are opaque bytes; a malformed one

@@ -31,7 +31,6 @@ class ConcatCollector final : public ClassCollector {
     return omitted | ClassCollector::find_members(state);
   }
 
-  Duration estimate_render_time_per_content() const override { return std::chrono::nanoseconds(500); }
 
   uint64_t count_repeated_bytes() override {
     uint64_t byte_count = 0;

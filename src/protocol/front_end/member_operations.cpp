@@ -8,10 +8,6 @@ namespace {
 
 constexpr uint64_t kMinLargeContentBytes = 4 << 20;
 constexpr Duration kAbandonmentCheckInterval = std::chrono::seconds(1);
-// An estimate for the slowest built-in filter and format.
-constexpr Duration kRenderTimePerByte = std::chrono::nanoseconds(2);
-// The part of the margins that rendering leaves to the last replies, their contents and the caller.
-constexpr Duration kReplyTime = std::chrono::milliseconds(250);
 
 // Collects states and fetches their contents at the same time, so that a slow node delays no other's content.
 // Its deadline timer owns it.
@@ -127,34 +123,7 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
     const Status status =
         memory_->reserve(size + render_bytes).and_then([&] { return memory_->resize(size); });
     if (!status) return fail_read(status.error());
-    if (parameters_.will_render) reserve_render_time();
     fetcher_.send_batches();
-  }
-
-  // The nodes got their deadline before the size of the result was known. If rendering needs more than the
-  // margin, those that wait for a slow member must reply earlier.
-  void reserve_render_time() {
-    const Deadlines& deadlines = parameters_.deadlines;
-    const Duration render_time =
-        collector_->estimate_render_time_per_content() * std::ssize(collector_->get_contents()) +
-        kRenderTimePerByte * static_cast<int64_t>(fetcher_.get_admitted_bytes());
-    if (render_time <= deadlines.end - deadlines.node || expiry_exchange_) return;
-    coordinator_.cancel_timer(expiry_timer_);
-    // The caller's margin, after `deadlines.end`, is at least as long as the nodes'.
-    const Duration spare_time = std::max(2 * (deadlines.end - deadlines.node) - kReplyTime, Duration{});
-    expiry_timer_ =
-        coordinator_.start_timer(deadlines.node - std::min(render_time - spare_time, deadlines.timeout / 3),
-                                 [this] { expire_pending_nodes(); });
-  }
-
-  void expire_pending_nodes() {
-    auto progress = coordinator_.find_exchange(exchange_);
-    if (!progress) return;
-    expiry_exchange_ = coordinator_.start_exchange({.operation_number = number_,
-                                                    .body = FetchOperation{},
-                                                    .targets = std::move(progress->awaited_nodes),
-                                                    .deadlines = parameters_.deadlines,
-                                                    .on_done = [](const Coverage& /*coverage*/) {}});
   }
 
   // The choice of contents to omit waits for every state, but not for so long that no time is left to fetch.
@@ -180,8 +149,6 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
   // No callback reaches this object afterward. Returns the handler.
   ReadHandler end_read(std::vector<Failure>& failures) {
     coordinator_.cancel_exchange(exchange_);
-    if (expiry_exchange_) coordinator_.cancel_exchange(*expiry_exchange_);
-    coordinator_.cancel_timer(expiry_timer_);
     coordinator_.cancel_timer(omission_timer_);
     coordinator_.cancel_timer(abandonment_timer_);
     coordinator_.cancel_timer(deadline_timer_);
@@ -241,8 +208,6 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
   RangeSet refused_nodes_;
   GatherId exchange_ = 0;
   std::optional<Coverage> coverage_;
-  std::optional<GatherId> expiry_exchange_;
-  Coordinator::TimerId expiry_timer_;
   Coordinator::TimerId omission_timer_;
   Coordinator::TimerId abandonment_timer_;
   Coordinator::TimerId deadline_timer_;

@@ -19,6 +19,26 @@ bool is_small(Collector& collector) {
   return byte_count <= kMaxEventLoopBytes;
 }
 
+// A part of the margin between the last reply and the caller's timeout.
+Duration get_grace_period(const GroupOptions& options) {
+  return std::min<Duration>(options.timeout / 32, std::chrono::milliseconds(300));
+}
+
+// Promise 5: the call returns within its timeout, and still names the members that did not respond.
+Result<Report> render_late_report(const ReadResult& read, const GroupOptions& options) {
+  Accounting accounting = read.accounting;
+  accounting.exclude_members(read.accounting.get_members(Outcome::kOk), Outcome::kTimedOut,
+                             {ETIMEDOUT, fmt::format("the members responded, but their result was not rendered "
+                                                     "within the timeout of {}; read again, or raise it",
+                                                     format_duration(options.timeout))});
+  auto memory = std::make_shared<MemoryReservation>(read.memory->get_budget());
+  const MemberTable no_members;
+  auto parts = read.filter->create_collector(no_members, options.max_bytes)->render_within(options.format, *memory);
+  if (!parts) return forward_error(parts);
+  return render_read_report(read.operation, accounting, options.format,
+                            {options.filter.name, std::move(*parts), std::move(memory)});
+}
+
 }  // namespace
 
 void render_read_result(Coordinator& coordinator, FilterJobs& jobs, ReadResult result,
@@ -28,7 +48,7 @@ void render_read_result(Coordinator& coordinator, FilterJobs& jobs, ReadResult r
     return std::exchange(read->collector, nullptr)->render_within(format, *read->memory);
   };
   auto send_report = [read, format = options.format, filter_name = options.filter.name,
-                      on_done = std::move(on_done)](Result<ContentParts> parts) {
+                      on_done](Result<ContentParts> parts) {
     if (!parts) return on_done(forward_error(parts));
     on_done(render_read_report(read->operation, read->accounting, format,
                                {filter_name, std::move(*parts), std::move(read->memory)}));
@@ -39,7 +59,13 @@ void render_read_result(Coordinator& coordinator, FilterJobs& jobs, ReadResult r
   } else if (is_small(*read->collector)) {
     send_report(render_output());
   } else {
-    jobs.run_job<ContentParts>(options.filter.name, kNever, render_output, std::move(send_report));
+    // The worker thread may keep the collector and its memory beyond the report.
+    auto send_report_or_outcomes = [read, options, send_report, on_done](Result<ContentParts> parts) {
+      if (parts || parts.error().code != ETIMEDOUT) return send_report(std::move(parts));
+      on_done(render_late_report(*read, options));
+    };
+    run_filter_call<ContentParts>(coordinator, jobs, options.filter.name, deadline + get_grace_period(options),
+                                  render_output, std::move(send_report_or_outcomes));
   }
 }
 

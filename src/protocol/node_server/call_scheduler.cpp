@@ -49,14 +49,6 @@ void CallScheduler::run_batch(const std::shared_ptr<CallBatch>& calls, TimePoint
   finish_batches();
 }
 
-void CallScheduler::expire_batch(const CallBatch& calls) {
-  const TimePoint now = environment_.get_time();
-  for (const auto& batch : batches_) {
-    if (batch->calls.get() == &calls && now < batch->deadline)
-      batch->timeout -= std::exchange(batch->deadline, now) - now;
-  }
-}
-
 CallScheduler::Results CallScheduler::copy_results(const CallBatch& calls) const {
   for (const auto& batch : batches_) {
     if (batch->calls.get() == &calls) return batch->results;

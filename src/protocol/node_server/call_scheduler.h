@@ -47,8 +47,6 @@ class CallScheduler {
   // Calls `on_done` once, when every call has returned or at `deadline`, possibly before it returns.
   void run_batch(const std::shared_ptr<CallBatch>& calls, TimePoint deadline,
                  std::function<void(Results)> on_done);
-  // Moves the deadline of `calls` to the present.
-  void expire_batch(const CallBatch& calls);
   // Returns the results so far of `calls`, whose batch has not ended. A pending call has an error.
   Results copy_results(const CallBatch& calls) const;
   void advance_time();

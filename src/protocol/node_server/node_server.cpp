@@ -67,12 +67,7 @@ void NodeServer::handle_request(LinkId link, Request& request, Operation& operat
       .deadline = get_environment().get_time() + request.budget,
       .argument = request.arguments.empty() ? std::string_view() : request.arguments.front().second};
   if (std::holds_alternative<FetchOperation>(operation.body)) {
-    NodeResult parts;
-    if (context.argument.empty()) {
-      queries_.expire_batches(context.number);
-    } else {
-      parts = unwrap_result(context.node, fetch_contents(id, context.argument));
-    }
+    NodeResult parts = unwrap_result(context.node, fetch_contents(id, context.argument));
     return send_message(get_environment(), link,
                         Reply{.attempt = request.attempt,
                               .result = make_node_result(context.node, std::move(parts)),

@@ -87,14 +87,6 @@ void QueryClient::run_batch(QueryingBatch batch) {
   if (!advance_batch(pending)) batches_.push_back(pending);
 }
 
-void QueryClient::expire_batches(uint64_t operation_number) {
-  for (const BatchPointer& pending : batches_) {
-    if (pending->batch.operation_number != operation_number) continue;
-    pending->batch.deadline = environment_.get_time();
-    scheduler_.expire_batch(*pending->batch.calls);
-  }
-}
-
 bool QueryClient::read_at_once(std::span<const EntryPointer> files, const ByteRange& range,
                                uint64_t operation_number, ImmediateContents& contents,
                                bool needs_function_ids) {

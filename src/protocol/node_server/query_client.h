@@ -84,8 +84,6 @@ class QueryClient {
                     ImmediateContents& contents, bool needs_function_ids);
   // Sends the open questions of an operation again, because its request has arrived by another path.
   void repeat_questions(uint64_t operation_number);
-  // Moves the deadline of an operation's running batches to the present.
-  void expire_batches(uint64_t operation_number);
   void handle_reply(LinkId link, const QueryReply& reply);
   // A new epoch ends all reads. It empties the cache, as does a new answer generation.
   void set_session(const SessionState& session);

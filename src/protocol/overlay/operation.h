@@ -206,8 +206,7 @@ struct WriteOperation {
 };
 
 // Has the number of the read whose contents it fetches. A node's argument is concatenated ContentRequest
-// values, and the state is concatenated ContentPart values. Without an argument, the node ends that read as
-// at its deadline.
+// values, and the state is concatenated ContentPart values.
 struct FetchOperation {};
 
 struct ContentRequest {

@@ -2,7 +2,6 @@
 # One of 512,000 ranks with distinct stacks answers after 4.1 s. `concat` renders in about 0.2 s, so the read is complete within
 # the default timeout of 5 s. With trigger=0 the rank answers after 3 s.
 # exclusive: yes
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 cat > workload.json << END
@@ -13,4 +12,4 @@ END
 start_session --workload workload.json
 tgfs read jobs/job/@all:filter=concat/stack > result || true
 run_command head -1 result
-check_known_issue expect_output '^complete'
+expect_output '^complete'

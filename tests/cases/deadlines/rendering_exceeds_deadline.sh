@@ -3,7 +3,6 @@
 # takes about 0.6 s for 512,000 distinct stacks. The call must return within its
 # timeout, with a partial result or an error. With trigger=0 no rank is stuck.
 # exclusive: yes
-# expected_failure: race
 trigger=1
 . "$CASE_COMMON"
 cat > workload.json << END
@@ -23,4 +22,4 @@ with tgfs.Session() as session, session.open_file("jobs/job/@all:filter=tree:tim
 END
 run_command python3 client.py
 expect_status 0
-check_known_issue expect_at_most 'duration of the read in ms' 2100 "$output"
+expect_at_most 'duration of the read in ms' 2100 "$output"

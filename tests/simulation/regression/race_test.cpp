@@ -255,7 +255,7 @@ TEST(FetchTest, NearNodeLeavesTheWindowOfDistantNodesOpen) {
   EXPECT_EQ(scheduler.get_violation().value_or(""), "");
 }
 
-TEST(RenderTest, StuckMemberLeavesTimeToRenderALargeResult) {
+TEST(RenderTest, LargeResultLeavesASlowMemberItsWholeTime) {
   Scheduler scheduler(/*seed=*/1, /*is_tracing=*/false);
   Cluster cluster(scheduler,
                   {.model = {.node_count = 4, .rank_count = 8, .class_count = 8, .stack_bytes = 8 << 20}});
@@ -264,12 +264,30 @@ TEST(RenderTest, StuckMemberLeavesTimeToRenderALargeResult) {
   const Operation& open = recorder.open_group({.file = "stack", .timeout = 1s, .max_bytes = 128 << 20});
   ModelProcess& process = cluster.get_model().get_latest_process(0);
   process.needs_worker = true;
-  process.stuck_until = scheduler.get_time() + 10s;
+  process.stuck_until = scheduler.get_time() + 790ms;  // The nodes' own deadline is at 850 ms.
   ASSERT_TRUE(scheduler.run_until([&] { return open.has_returned(); }, 1min));
   const Operation& read = recorder.read_group(*open.group);
   ASSERT_TRUE(scheduler.run_until([&] { return read.has_returned(); }, 1min));
-  EXPECT_LT(read.return_time - read.issue_time, 770ms);  // The nodes' own deadline is at 800 ms.
-  for (const auto& [member, outcome] : read.outcomes) EXPECT_EQ(outcome, member == "0" ? "timed_out" : "ok");
+  EXPECT_EQ(read.outcomes.size(), 8);
+  for (const auto& [member, outcome] : read.outcomes) EXPECT_EQ(outcome, "ok") << member;
+  EXPECT_EQ(scheduler.get_violation().value_or(""), "");
+}
+
+TEST(RenderTest, SlowRenderingEndsAtTheDeadlineWithAPartialResult) {
+  Scheduler scheduler(/*seed=*/1, /*is_tracing=*/false);
+  Cluster cluster(scheduler,
+                  {.model = {.node_count = 4, .rank_count = 8, .class_count = 8, .stack_bytes = 1 << 20}});
+  Recorder recorder(scheduler, cluster);
+  cluster.launch();
+  const Operation& open = recorder.open_group({.file = "stack", .timeout = 1s});
+  ASSERT_TRUE(scheduler.run_until([&] { return open.has_returned(); }, 1min));
+  scheduler.run_for(1s);
+  cluster.get_daemon(kFrontEndHost).worker_delay = 10s;
+  const Operation& read = recorder.read_group(*open.group);
+  ASSERT_TRUE(scheduler.run_until([&] { return read.has_returned(); }, 1s));
+  EXPECT_EQ(read.outcomes.size(), 8);
+  for (const auto& [member, outcome] : read.outcomes) EXPECT_EQ(outcome, "timed_out") << member;
+  scheduler.run_for(20s);
   EXPECT_EQ(scheduler.get_violation().value_or(""), "");
 }
 
