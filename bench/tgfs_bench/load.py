@@ -107,7 +107,11 @@ def measure_clients(client: TimedClient, arguments: argparse.Namespace) -> Json:
         client.model.check_stacks(json.loads(data), selected=selections[index])
     counters = cluster.run_json("status", "--format", "json")["counters"]
     figures = {name: counters.get(name) for name in ("operations", "delayed_calls", "batched_calls")}
-    return {"read_count": len(reads), **figures, **summarize_latencies([latency_s for _, latency_s, _ in reads])}
+    return {
+        "read_count": len(reads),
+        **figures,
+        **summarize_latencies([latency_s for _, latency_s, _ in reads]),
+    }
 
 
 def measure_copy(client: TimedClient, arguments: argparse.Namespace) -> Json:

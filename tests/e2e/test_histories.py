@@ -7,7 +7,7 @@ import pytest
 from host_network import can_create_hosts
 
 from tgfs_history.scenarios import SCENARIOS
-from tgfs_testing import SOURCE_DIRECTORY
+from tgfs_testing import SOURCE_DIRECTORY, generate_workload
 
 
 def check_history(*arguments):
@@ -36,3 +36,13 @@ def test_recordings_attach_to_one_session_in_turn(cluster, tmp_path):
     for name in ("first", "second"):
         check_history("attach", *options, "--expect-complete", "--output-directory", tmp_path / name)
     assert not os.listdir(cluster.mount / "groups")
+
+
+def test_promises_hold_for_pruned_opens(start_cluster, tmp_path):
+    workload = generate_workload(16, 4)
+    workload["node_count"] = workload["initial_node_count"] = 48
+    workload["jobs"][0]["nodes"] = "0-15"
+    cluster = start_cluster(workload)
+    options = ["--session", cluster.session_directory, "--mount", cluster.mount, "--duration", 4]
+    check_history("attach", *options, "--expect-complete", "--output-directory", tmp_path / "record")
+    assert cluster.run_json("status", "--format", "json")["counters"]["pruned_opens"] > 0

@@ -31,7 +31,6 @@ class ConcatCollector final : public ClassCollector {
     return omitted | ClassCollector::find_members(state);
   }
 
-
   uint64_t count_repeated_bytes() override {
     uint64_t byte_count = 0;
     for (const ContentSlot& slot : get_contents()) {

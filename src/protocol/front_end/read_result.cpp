@@ -27,13 +27,15 @@ Duration get_grace_period(const GroupOptions& options) {
 // Promise 5: the call returns within its timeout, and still names the members that did not respond.
 Result<Report> render_late_report(const ReadResult& read, const GroupOptions& options) {
   Accounting accounting = read.accounting;
-  accounting.exclude_members(read.accounting.get_members(Outcome::kOk), Outcome::kTimedOut,
-                             {ETIMEDOUT, fmt::format("the members responded, but their result was not rendered "
-                                                     "within the timeout of {}; read again, or raise it",
-                                                     format_duration(options.timeout))});
+  accounting.exclude_members(
+      read.accounting.get_members(Outcome::kOk), Outcome::kTimedOut,
+      {ETIMEDOUT, fmt::format("the members responded, but their result was not rendered "
+                              "within the timeout of {}; read again, or raise it",
+                              format_duration(options.timeout))});
   auto memory = std::make_shared<MemoryReservation>(read.memory->get_budget());
   const MemberTable no_members;
-  auto parts = read.filter->create_collector(no_members, options.max_bytes)->render_within(options.format, *memory);
+  auto parts =
+      read.filter->create_collector(no_members, options.max_bytes)->render_within(options.format, *memory);
   if (!parts) return forward_error(parts);
   return render_read_report(read.operation, accounting, options.format,
                             {options.filter.name, std::move(*parts), std::move(memory)});
@@ -64,8 +66,9 @@ void render_read_result(Coordinator& coordinator, FilterJobs& jobs, ReadResult r
       if (parts || parts.error().code != ETIMEDOUT) return send_report(std::move(parts));
       on_done(render_late_report(*read, options));
     };
-    run_filter_call<ContentParts>(coordinator, jobs, options.filter.name, deadline + get_grace_period(options),
-                                  render_output, std::move(send_report_or_outcomes));
+    run_filter_call<ContentParts>(coordinator, jobs, options.filter.name,
+                                  deadline + get_grace_period(options), render_output,
+                                  std::move(send_report_or_outcomes));
   }
 }
 

@@ -20,7 +20,8 @@ struct ReadResult {
 };
 
 // Renders on a worker thread if the output is large or the filter may block. At `deadline`, the latter fails.
-// The former then has a little longer, after which its members have timed out. The report counts toward the budget until all its chunks are destroyed.
+// The former then has a little longer, after which its members have timed out. The report counts toward the
+// budget until all its chunks are destroyed.
 void render_read_result(Coordinator& coordinator, FilterJobs& jobs, ReadResult result,
                         const GroupOptions& options, TimePoint deadline, Callback<Report> on_done);
 

@@ -149,7 +149,8 @@ Duration DaemonProcess::get_host_silence(LinkId link) {
 void DaemonProcess::run_blocking(std::function<void()> work, std::function<void()> on_done) {
   const auto run_work = [this, work = std::move(work), on_done = std::move(on_done)] {
     work();
-    const TimePoint end_time = scheduler_.take_worker_end() + worker_delay + scheduler_.draw_duration(10us, 2ms);
+    const TimePoint end_time =
+        scheduler_.take_worker_end() + worker_delay + scheduler_.draw_duration(10us, 2ms);
     scheduler_.schedule_at(end_time, [this, on_done] { run_task(on_done); });
   };
   scheduler_.schedule_after(scheduler_.draw_duration(10us, 2ms), [this, run_work] { run_task(run_work); });

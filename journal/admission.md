@@ -1,0 +1,78 @@
+# Admission, batches and paced writes
+
+## Problem
+
+Every call went down the tree at once. With 256 clients that read 100 ranges of ranks with Zipf frequencies, at 2,000 nodes, the
+nodes were always behind: on four shared cores, d9bb993b had a p50 of 9.1 s, and all 398 reads missed healthy ranks or failed. Only equal calls
+shared a round trip. Beside `tgfs cp` of 2 MiB, a read took 3.7 s.
+
+## Admission
+
+The cost of an operation is the number of nodes that it asks. Operations in flight cost at most twice the session's nodes. The others wait
+in a start-time fair queue by login session. Large and small operations, and lookups and `status`, have separate windows. Writes and their
+opens have none.
+
+An operation that awaits a stuck member uses no CPU, and must keep no other waiting. We considered a fixed time after which it leaves the
+window, and one that follows recent durations. The first is wrong by a factor of ten between shared cores and a real cluster. The second
+learns from the stuck operations themselves. Instead, after 50 ms and only if calls wait, a lookup of the root goes to 32 of the operation's
+nodes. It follows the operation on the same links, so its replies show that they have processed the request.
+
+- That probe first had a timeout of 2 s. The simulator then found healthy opens refused behind a few operations whose small sample was mostly hung.
+- A batched open that had to be repeated alone kept "a third of its timeout", as an open after slow lookups does, and missed its deadline.
+
+## Batches
+
+A bound alone cannot reach 1 s: at 30 ms a read, 100 distinct selectors take 3 s.
+
+| option | why not, or result |
+| --- | --- |
+| One request carries all selectors | Not built. It saves messages, but each node and relay still handles one state for each selector. |
+| The union is opened with its first read, and the sample is divided | Not built. The callers of a batch wake up together, and most would miss the 10 ms for which a sample is valid. |
+| **The union is opened, and later the union of the waiting reads is read** | The nodes' work does not depend on the number of selectors. |
+
+No call waits for a batch to form: an admitted call takes along those that wait anyway. So an idle session has no added delay.
+
+A call's membership is derived from the union's only if that is exact. A cause without members, or one that also names other ranks, makes the
+call run alone. A batched read gives each call the labels of its members. The batch does not await stragglers or keep failures: each call asks
+such a node itself, with its own members. So another client's stuck rank costs about 100 ms, and changes no outcome. Filters that reduce
+(`sum`, `top`) cannot be divided, and share only between equal calls.
+
+One 32-core AMD EPYC VM, 2,000 nodes in 20 network namespaces on 7 cores, while two other benchmarks used the other cores; three runs of 12 s, in ms:
+
+| selectors | reads | p50 | p99 | errors or missed ranks |
+| --- | --- | --- | --- | --- |
+| 100 | 4,001-4,619 | 606-681 | 857, 1,046, 1,194 | 0 |
+| 1,000 | 4,022-4,697 | 561-663 | 943, 1,009, 1,067 | 0 |
+
+The front end used 25-30% of a core. A call takes about seven operations' time, because reads of different batches' groups cannot be joined.
+
+## Paced writes
+
+With priority for small messages on each link, a read beside the copy still had a p99 of 2.3 s. The copy is 4 GB through TLS, and takes all cores.
+
+| design | setup | read p50 / p99 in ms | one copy in s |
+| --- | --- | --- | --- |
+| No copy | 500 nodes, 1 MiB, 4 busy cores, one run | 21 / 27 | |
+| Unpaced | | 200 / 1,053 | 3.1 |
+| Consecutive parts whose size follows the delay of probes; at most 16, 64, 128 parts | | 69 / 235, 39 / 178, 40 / 218 | 7.2, 9.0, 9.6 |
+| Parts at a fixed rate, of two nodes each | | 52 / 179 | 18.7 |
+| No copy | 2,000 nodes, 2 MiB, 12 cores, three runs | 29-37 / 34-62 | |
+| Unpaced after its first quarter | | 171-378 / 2,274-2,399 | 10-12 |
+| **Parts of at least 4 MiB at a quarter of the measured rate** | | 51-64 / 123-354 | 33-48 |
+| The same, and a part waits for running reads | | 58-70 / 125-185 | 48-50 |
+
+The probes (`alternatives/write-pacing-by-probes.patch`) were as good here. But they cannot tell delay that pacing removes from delay that it
+does not, such as that of other reads or of a relay's slow interface, so they would cut a write into the most parts for nothing. We did not
+measure that. The rate has a bounded cost: the first quarter of the nodes is timed once a minute, and a write whose quarter takes under 40 ms is not paced.
+Where a quarter takes as long as the whole, as on a slow network, a paced write takes up to 16 times as long, not four.
+
+The target of twice the p99 without a copy is missed. We expected that waiting for running reads would reach it. It gained nothing beyond the
+noise, and was removed. Our explanation is that one part keeps its relay busy for longer than a read takes. Smaller parts cost more than they save,
+because each crosses every level. The timed quarter gives the worst reads.
+
+## Rendering
+
+An estimate of the rendering time ended the wait for slow members early, by up to a third of the timeout, and a slower rendering was still late. Now
+members have their whole time, and a rendering on a worker thread ends with the deadline: the result is then partial, and has no data. That is
+worse than before for a result that takes more than about a twelfth of the timeout to render and also has a stuck member. Rendering a copy of the
+result while only stragglers remain would avoid that, at twice the memory. It was not built.
