@@ -49,7 +49,7 @@ class Environment {
   // A live host can delay an acknowledgment for 40 ms. 0 if `link` is closed or has no AwaitedResponse.
   virtual Duration get_host_silence(LinkId /*link*/) { return {}; }
   // Returns whether the network delays the link's messages although the peer's host answers: a large message
-  // is in transit, or packets are being lost. The peer's silence is then no evidence about it.
+  // is in transit. The peer's silence is then no evidence about it.
   virtual bool is_link_congested(LinkId /*link*/) { return false; }
   // As measured when the link opened, or 0.
   virtual Duration get_round_trip_time(LinkId /*link*/) { return {}; }
