@@ -20,6 +20,7 @@ ClusterOptions make_cluster_options(uint32_t node_count, uint32_t machine_count)
           .relay_count = relay_count,
           .fan_out = kFanOut,
           .has_preferred_parents = true,
+          .has_session_record = false,
           .machine_count = machine_count};
 }
 

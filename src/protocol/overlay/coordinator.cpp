@@ -200,9 +200,11 @@ void Coordinator::advance_detector() {
     results_.push_back({.id = id});
   }
   detector_.record_stragglers(observed, timing_.get_tick_interval() / 2);
-  // The relays that are lost with the nodes fail with them, so one plan repairs all their levels.
-  const RangeSet failed = detector_.find_failed(observed) - roster_.get_failed_daemons();
-  if (!(failed & roster_.get_nodes()).empty()) {
+  const RangeSet& nodes = roster_.get_nodes();
+  if (RangeSet failed = (detector_.find_failed(observed) & nodes) - roster_.get_failed_daemons();
+      !failed.empty()) {
+    // The relays that are silent too fail with the nodes, so one plan repairs all their levels.
+    failed |= detector_.find_skippable(observed) - nodes;
     roster_.record_unreachable(failed, roster_.get_plan_number(), observed.silent);
     apply_health_report();
   }

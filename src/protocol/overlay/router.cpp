@@ -198,6 +198,8 @@ bool Router::handle_message(LinkId link, Message& message) {
 }
 
 void Router::handle_reply(Peer& peer, Reply& reply) {
+  // The keepalive of a gather that has ended here also stands for the link's other requests.
+  const Duration previous_reply_time = std::exchange(peer.reply_time, peer.monitor.get_message_time());
   const auto position = gathers_.find(reply.attempt.gather);
   const size_t index = reply.attempt.index;
   if (position == gathers_.end() || index >= position->second.attempts.size()) return;
@@ -206,10 +208,9 @@ void Router::handle_reply(Peer& peer, Reply& reply) {
   // A reply counts only on the link of its attempt: attempt IDs restart with each incarnation of a parent.
   if (attempt.link != peer.link) return;
   if (attempt.route->role == Role::kRelay) {
-    const Duration time = peer.monitor.get_message_time();
-    hedge_policy_.record_silence(time - attempt.get_progress_time(peer));
+    hedge_policy_.record_silence(peer.reply_time -
+                                 (attempt.has_reply ? previous_reply_time : attempt.send_time));
     attempt.has_reply = true;
-    peer.reply_time = time;
   } else if (gather.sample.includes(reply.result.covered)) {
     cut_off_nodes_ |= reply.result.covered;
   }

@@ -173,13 +173,14 @@ std::unique_ptr<StateMachine> Cluster::create_state_machine(HostIndex host, Daem
         if (update.is_snapshot) saved_roster_.clear();
         saved_roster_ += update.bytes;
         saved_roster_.replace(kRosterFormatHeader.size(), update.seal.size(), update.seal);
-        saved_record_ = update.record.value();
+        if (update.record) saved_record_ = *update.record;
         ++roster_save_count_;
         return Status();
       },
       .load_limits = options_.load_limits};
   for (uint32_t node = 0; options_.has_expected_nodes && node < options_.model.node_count; ++node)
     front_end_config.expected_nodes.push_back(get_node_name(node));
+  if (!options_.has_session_record) front_end_config.max_unrecorded_node_count = options_.model.node_count;
   auto front_end = create_front_end(environment, std::move(config), std::move(front_end_config)).value();
   front_end_ = front_end.get();
   const uint32_t lineage_id = front_end_->get_group_service().resume_lineage(journal_);

@@ -21,6 +21,8 @@ struct ClusterOptions {
   // Each daemon joins through its preferred parent, or else a random relay, if that has been started.
   bool has_relayed_joins = false;
   bool has_expected_nodes = true;
+  bool has_session_record =
+      true;  // As with a key file. Each save then takes time in proportion to the roster.
   // If not 0, each of this many machines has a contiguous share of each level, and its own host address.
   // Otherwise all daemons have one.
   uint32_t machine_count = 0;

@@ -12,7 +12,8 @@ using namespace std::chrono_literals;
 // A front end above one relay, which has answered a heartbeat and then stays silent.
 class RouterTest : public testing::Test {
  protected:
-  Duration measure_hedge_delay(bool is_fetch) {
+  Duration measure_hedge_delay(
+      bool is_fetch, const std::function<void()>& on_step = [] {}) {
     const RoutePointer node = seal_route({.id = 0, .role = Role::kNode, .incarnation = 1, .address = "n0:1"});
     const RoutePointer relay =
         seal_route({.id = 1, .role = Role::kRelay, .incarnation = 2, .address = "n1:1", .children = {node}});
@@ -27,6 +28,7 @@ class RouterTest : public testing::Test {
     while (router_.get_counters().hedge_count == 0 && environment_.now < deadline) {
       environment_.now += 1ms;
       router_.advance_time();
+      on_step();
     }
     return environment_.now - start_time;
   }
@@ -43,6 +45,16 @@ class RouterTest : public testing::Test {
 
 TEST_F(RouterTest, FetchIsHedgedAtOnceOnAnIdleLink) {
   EXPECT_LT(measure_hedge_delay(/*is_fetch=*/true), 300ms);
+}
+
+TEST_F(RouterTest, KeepaliveOfAnEndedGatherShowsProgress) {
+  const LinkId link = environment_.last_link + 1;
+  uint64_t gather = 1;
+  const auto send_keepalive = [&] {
+    Message reply = Reply{.attempt = {.gather = std::exchange(gather, 99)}};
+    router_.handle_message(link, reply);
+  };
+  EXPECT_EQ(measure_hedge_delay(/*is_fetch=*/false, send_keepalive), 6s);
 }
 
 TEST_F(RouterTest, FetchAwaitsADistantRelay) {
