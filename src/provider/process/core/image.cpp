@@ -20,6 +20,7 @@ using values::get_bytes;
 constexpr uint64_t kPageBytes = RemoteMemory::kPageBytes;
 constexpr uint64_t kRedZoneBytes = 128;
 constexpr size_t kMaxStackBytes = size_t{128} << 10;
+constexpr Duration kRetryTimeout = std::chrono::seconds(2);
 
 void align_size(std::string& bytes, size_t alignment) {
   bytes.resize((bytes.size() + alignment - 1) / alignment * alignment);
@@ -64,6 +65,43 @@ void append_thread_notes(std::string& notes, pid_t namespace_id, const arch::Use
     append_note(notes, note);
 }
 
+struct ThreadRegisters {
+  arch::UserRegisters registers;
+  std::vector<uint64_t> vector_registers;
+  bool was_stopped = false;
+};
+
+Result<ThreadRegisters> capture_registers(CaptureTarget& target, pid_t thread_id, const SnapshotHook& hook,
+                                          TimePoint deadline) {
+  const CaptureOptions options{.keeps_registers = true,
+                               .awaits_wakeup = arch::kCanAlwaysCompleteCalls,
+                               .interrupts_sleep = arch::kCanAlwaysCompleteCalls,
+                               .deadline = deadline};
+  Result<ThreadRegisters> result;
+  // Each of the two errors often ends soon.
+  wait_until(kRetryTimeout, [&] {
+    if (read_thread_status(*target.process, thread_id).value_or(ThreadStatus()).state == 'D') {
+      result = make_error(EBUSY, "Linux does not show the registers during an uninterruptible sleep");
+      return false;
+    }
+    SnapshotTaker taker(target, thread_id, options, nullptr, &hook);
+    const Status status = taker.take_snapshot().take_result();
+    run_steps([&] { return taker.advance_release(); });
+    if (!status) {
+      result = forward_error(status);
+    } else if (taker.user_registers) {
+      result =
+          ThreadRegisters{*taker.user_registers, taker.snapshot.vector_registers, taker.thread.state == 'T'};
+    } else {
+      result =
+          make_error(EBUSY, "Linux does not show the registers during this sleep; `stop` the process first");
+      return taker.thread.tracer_id == 0;  // Otherwise another read is tracing the thread.
+    }
+    return true;
+  });
+  return result;
+}
+
 }  // namespace
 
 Result<std::string> CoreImage::capture_threads(AddressSpace& address_space, TimePoint deadline) {
@@ -83,28 +121,12 @@ Result<std::string> CoreImage::capture_threads(AddressSpace& address_space, Time
       range.end = range.begin + memory_.count_resident_bytes(range.begin, kMaxStackBytes);
       stack = memory_.read_ranges({&range, 1});
     };
-    const CaptureOptions options{.keeps_registers = true,
-                                 .awaits_wakeup = arch::kCanAlwaysCompleteCalls,
-                                 .interrupts_sleep = arch::kCanAlwaysCompleteCalls,
-                                 .deadline = deadline};
-    if (read_thread_status(*target.process, thread_id).value_or(ThreadStatus()).state == 'D' &&
-        !wait_until(std::chrono::seconds(1), [&] {
-          return read_thread_status(*target.process, thread_id).value_or(ThreadStatus()).state != 'D';
-        }))
-      return make_error(
-          EBUSY, "thread {} is in an uninterruptible sleep, so Linux does not show its registers", index);
-    SnapshotTaker taker(target, thread_id, options, nullptr, &copy_stack);
-    const Status status = taker.take_snapshot().take_result();
-    run_steps([&] { return taker.advance_release(); });
-    if (!status && status.error().code == ESRCH) continue;
-    if (!status) return forward_error(status);
-    if (!taker.user_registers)
-      return make_error(
-          EBUSY, "Linux does not show the registers of the sleeping thread {}; `stop` the process first",
-          index);
-    append_thread_notes(notes, namespace_ids.get_namespace_thread_id(thread_id), *taker.user_registers,
-                        taker.snapshot.vector_registers);
-    if (taker.thread.state == 'T') stack.clear();
+    const Result<ThreadRegisters> thread = capture_registers(target, thread_id, copy_stack, deadline);
+    if (!thread && thread.error().code == ESRCH) continue;
+    if (!thread) return make_error(thread.error().code, "thread {}: {}", index, thread.error().message);
+    append_thread_notes(notes, namespace_ids.get_namespace_thread_id(thread_id), thread->registers,
+                        thread->vector_registers);
+    if (thread->was_stopped) stack.clear();
     if (const Status reserved = reservation_.reserve(notes.size() + (byte_count += stack.size())); !reserved)
       return forward_error(reserved);
     if (!stack.empty()) stacks_[range.begin] = std::move(stack);
