@@ -47,3 +47,6 @@ Debian 12 no longer has it, so tgfs has its own, whose handler is `raise` itself
 
 ## Measured
 
+`bench/profile/run 16` on 32 idle cores, three alternating runs: LAMMPS took 13.49, 13.74 and 13.54 s alone, and 13.88, 13.63 and 12.68 s beside
+`watch --crash`. That noise of several percent cannot show 0.5%. With 4 ranks on a loaded host, the daemons and the tool used 94 and 129 ms of CPU in 10 s, which is
+0.24-0.32% of the ranks' cores; an idle session used 12 ms. That leaves out the kernel's loading of debug registers at each context switch.

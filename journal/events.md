@@ -38,3 +38,11 @@ of about ten runs of a test. The intent is now recorded before the signal, and w
 
 ## Measured
 
+`bench/run events`, from a node's event until a waiting Python client has it, with every event checked. 32 cores of an AMD EPYC, three runs of 200 events:
+
+| 16,000 nodes, 512,000 ranks | p50 | p99 | worst |
+| --- | --- | --- | --- |
+| One rank | 1.0-1.1 ms | 3.1-11.0 ms | 6.1-12.5 ms |
+| All ranks, from the first stop to the last event, the write included (6 samples a run) | 214-223 ms | | 227-240 ms |
+
+In the simulator, a read with `timeout=1h` causes no operation in ten quiet minutes.

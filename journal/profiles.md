@@ -32,3 +32,9 @@ LAMMPS run on cores that compilers were also using named two ranks, whose pair f
 
 ## Measured
 
+- `bench/run profile` at 512,000 simulated ranks, three runs of five reads: p50 522-561 ms, worst 651-666 ms.
+- `bench/profile/run 16` on 32 idle cores: LAMMPS took 13.49, 13.74 and 13.54 s alone, and 14.27, 13.73 and 12.99 s with a profile of 12 s. The means differ by 0.5%,
+  but single runs by -4% to +6%, so this does not prove 2%. No straggler was named. With 4 ranks on a loaded host, the daemons used 428 ms of CPU in 10 s, 1.1% of the ranks' cores.
+- Programs that were written without reading the rules (model-labelled), on shared cores: the rank was right in 9 of 10 at a load of 100, and in 6 of 10 above 200.
+  Of 4 balanced programs, 1 and 2 got a straggler, which may have been real preemption. The miss waits with `MPI_Test` and `usleep`, which is no time in a
+  communication call. The function was right in 7 of 10, when it was the outermost with 60% of the largest extra time. It now needs 90%, which has not been scored.

@@ -179,7 +179,8 @@ class ProfileRenderer {
              static_cast<double>(root.sum);
     };
     const auto format_extreme = [&](const Extreme& extreme) {
-      return fmt::format("{:4.0f}% ({})", to_percent(extreme.value), format_members({extreme.member}));
+      return fmt::format("{:4.0f}% ({})", std::min(to_percent(extreme.value), 100.0),
+                         format_members({extreme.member}));
     };
     visit_frames([&](const FrameNode& node, size_t depth) {
       if (to_percent(node.max.value) < 100 * kMinShownShare) return false;

@@ -26,7 +26,7 @@ struct ProfileOptions : Options {
   std::string flame_graph_path;
 };
 
-// Returns the outermost frame in which one of `stragglers` spends most of its time beyond the other ranks'
+// Returns the outermost frame in which one of `stragglers` spends about the most time beyond the other ranks'
 // mean.
 std::string find_excess_frame(const Json& profile, uint64_t rank_count, const std::string& stragglers) {
   RankNames names;
@@ -42,7 +42,7 @@ std::string find_excess_frame(const Json& profile, uint64_t rank_count, const st
     candidates.emplace_back(excess, node.at("frame"));
   }
   for (const auto& [excess, frame] : candidates) {
-    if (excess > 0.6 * max_excess) return frame;
+    if (excess > 0.9 * max_excess) return frame;
   }
   return "";
 }
@@ -70,7 +70,7 @@ std::string summarize_profile(const Json& profile, uint64_t rank_count, client::
 std::string render_table(const Json& profile, uint64_t rank_count) {
   const double mean_time = profile.at("sum_us").get<double>() / static_cast<double>(rank_count);
   const auto format_extreme = [&](const Json& time, const std::string& rank) {
-    return fmt::format("{:4.0f}%{}", 100 * time.get<double>() / mean_time,
+    return fmt::format("{:4.0f}%{}", std::min(100 * time.get<double>() / mean_time, 100.0),
                        rank.empty() ? "" : " (" + rank + ")");
   };
   std::string text = fmt::format("{:>6}  {:<15}{:<15}frame\n", "mean", "  min (rank)", "  max (rank)");

@@ -4,6 +4,7 @@
 #include "base/common/file_descriptor.h"
 #include "base/common/parsing.h"
 #include "runtime/session/private_file.h"
+#include "tgfs/launch/interruption.h"
 #include "tgfs/stacks/crash_monitor.h"
 #include "tgfs/stacks/group_selection.h"
 #include "tgfs/stacks/job_monitor.h"
@@ -38,7 +39,8 @@ class Watcher {
         target_(session, session_directory, options) {}
 
   Result<ExitStatus> run() {
-    for (;; wait_for_round()) {
+    for (Status waited;; waited = wait_for_round()) {
+      if (!waited) return forward_error(waited);
       if (const auto status = handle_crash()) return *status;
       const auto listing = target_.list_jobs();
       if (!listing) return forward_error(listing);
@@ -61,15 +63,17 @@ class Watcher {
 
  private:
   // Returns early if a job has started, crashed or ended.
-  void wait_for_round() {
+  Status wait_for_round() {
     const TimePoint round_time = tracker_.get_next_round_time(Clock::now());
     const bool is_searching = !has_live_job() || (options_.crash.holds_crashes && target_.has_all_steps());
-    while (!crashes_.wait_until(is_searching ? std::min(round_time, Clock::now() + kJobSearchInterval)
-                                             : round_time) &&
+    while (!crashes_.wait_until(std::min(round_time, Clock::now() + kJobSearchInterval)) &&
            Clock::now() < round_time) {
+      if (Status status = check_interruption(); !status) return status;
+      if (!is_searching) continue;
       const auto listing = target_.list_jobs();
-      if (!listing || !std::ranges::includes(listed_jobs_, listing->jobs)) return;
+      if (!listing || !std::ranges::includes(listed_jobs_, listing->jobs)) break;
     }
+    return check_interruption();
   }
 
   bool has_live_job() const {
@@ -263,6 +267,8 @@ Result<ExitStatus> run_watch(const CommandContext& context, WatchOptions options
   return run_in_session(
       context, list_launch_arguments(context.session_directory, options),
       [&](client::Session& session, const std::string& session_directory) {
+        // The breakpoints must be cleared.
+        if (options.crash.holds_crashes) catch_interruptions();
         // The exit status matters also if the reader of an output has exited.
         std::signal(SIGPIPE, SIG_IGN);
         const Status status = options.selects_group() ? select_group(session, options) : Status();

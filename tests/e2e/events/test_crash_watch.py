@@ -108,6 +108,19 @@ def test_preloaded_handler_lets_a_fault_be_held_for_inspection(session, tmp_path
 
 
 @run_in_pid_namespace
+def test_terminated_watch_clears_its_breakpoints(session, tmp_path):
+    session.start(mount=False)
+    with run_stepping_job(tmp_path, "steps", 1) as (rank,):
+        with run_tool(session, "watch", "--crash", "-o", tmp_path / "report.json") as watch:
+            wait_until_armed(session, 1)
+            watch.terminate()
+            assert "interrupted by SIGTERM" in watch.communicate(timeout=60)[0]
+        assert watch.returncode == 1
+        send_line(rank, "abort")
+        assert rank.wait(timeout=30) == -signal.SIGABRT
+
+
+@run_in_pid_namespace
 def test_killed_rank_has_its_last_sample(session, tmp_path):
     session.start(mount=False)
     report_path = tmp_path / "report.json"
