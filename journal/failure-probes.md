@@ -1,5 +1,7 @@
 # Probes: the first operation after a node hangs
 
+[late-is-not-dead.md](late-is-not-dead.md) has replaced this design.
+
 ## Problem
 
 A hung node became suspect after 1 s of silence plus 2 s without an answer to heartbeats, so the first operation after it

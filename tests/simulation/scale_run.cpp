@@ -91,18 +91,18 @@ class ScaleRun {
     const auto lost_count = std::distance(hosts.lower_bound(cluster_.get_node_host(0)), hosts.end());
     const std::string expected =
         fmt::format("partial: {} of", 32 * (cluster_.get_options().model.node_count - lost_count));
-    std::array<std::optional<std::string>, 3> results;
+    std::array<std::optional<Report>, 3> results;
     const auto start_read = [&](GroupHandle handle, size_t index) {
       get_front_end().run_task([&] {
-        get_service().read_group(handle, [&results, index](const Result<Report>& report) {
-          results[index] = join_chunks(report.value().content.render_chunks());
-        });
+        get_service().read_group(
+            handle, [&results, index](const Result<Report>& report) { results[index] = report.value(); });
       });
     };
     const auto wait_for_read = [&](size_t index) {
       scheduler_.run_until([&] { return results[index].has_value(); }, 6s);
-      scheduler_.check(results[index].value_or("").starts_with(expected),
-                       "a read has not exactly the healthy ranks");
+      scheduler_.check(
+          results[index] && join_chunks(results[index]->content.render_chunks()).starts_with(expected),
+          "a read has not exactly the healthy ranks");
     };
     fmt::print("{}:\n", name);
     measure_phase("  early read", [&] {
