@@ -46,6 +46,10 @@ One 32-core AMD EPYC VM, 2,000 nodes in 20 network namespaces on 7 cores, while 
 
 The front end used 25-30% of a core. A call takes about seven operations' time, because reads of different batches' groups cannot be joined.
 
+Fewer operations in flight make the batches larger. On four busy cores with 100 selectors, a probe after 400 ms instead of 50 took the p99 from
+1,167-1,205 to 993-1,067 ms, and half the window as well to 744-865 (two runs each). Both would delay independent reads on a real cluster, so they
+apply only to batches: one costs twice its nodes, and is probed after 250 ms. In three alternating runs, that took the p99 from 1,080-1,318 to 823-916.
+
 ## Paced writes
 
 With priority for small messages on each link, a read beside the copy still had a p99 of 2.3 s. The copy is 4 GB through TLS, and takes all cores.

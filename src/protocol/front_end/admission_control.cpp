@@ -8,6 +8,9 @@ namespace {
 // The front end's own work for an operation is about that of asking this many nodes.
 constexpr uint64_t kMinCost = 16;
 constexpr Duration kProbeDelay = std::chrono::milliseconds(50);
+// Fewer batches in flight make each larger, which serves more calls for the same work of the nodes.
+constexpr uint64_t kBatchCostFactor = 2;
+constexpr Duration kBatchProbeDelay = std::chrono::milliseconds(250);
 
 uint64_t get_cost(const RangeSet& targets) { return std::max(targets.size(), kMinCost); }
 
@@ -64,9 +67,12 @@ void AdmissionControl::merge_ticket(Ticket running, Ticket waiting) {
   ++merged_count_;
   RunningOperation& operation = running_.at(running);
   uint64_t& running_cost = lanes_.at(operation.lane).running_cost;
-  running_cost -= get_cost(operation.targets);
+  running_cost -= operation.cost;
   operation.targets |= take_waiting(waiting).targets;
-  running_cost += get_cost(operation.targets);
+  operation.cost = kBatchCostFactor * get_cost(operation.targets);
+  running_cost += operation.cost;
+  coordinator_.cancel_timer(operation.probe_timer);
+  schedule_probe(running, kBatchProbeDelay);
 }
 
 // A probe may have released the ticket already.
@@ -76,14 +82,15 @@ void AdmissionControl::release_ticket(Ticket running) {
   const RunningOperation& operation = entry.mapped();
   coordinator_.cancel_timer(operation.probe_timer);
   if (operation.probe) coordinator_.finish_exchange(*operation.probe);
-  lanes_.at(operation.lane).running_cost -= get_cost(operation.targets);
+  lanes_.at(operation.lane).running_cost -= operation.cost;
   schedule_start(operation.lane);
 }
 
 void AdmissionControl::add_running(Ticket ticket, size_t lane, RangeSet targets) {
-  lanes_.at(lane).running_cost += get_cost(targets);
-  running_[ticket] = {lane, std::move(targets)};
-  schedule_probe(ticket);
+  const uint64_t cost = get_cost(targets);
+  lanes_.at(lane).running_cost += cost;
+  running_[ticket] = {lane, std::move(targets), cost};
+  schedule_probe(ticket, kProbeDelay);
 }
 
 AdmissionControl::WaitingRequest AdmissionControl::take_waiting(Ticket ticket) {
@@ -111,14 +118,13 @@ void AdmissionControl::start_first_waiting(size_t lane) {
 
 // Invariant: an operation that waits for a stuck member or a hung node keeps no other waiting. It leaves the
 // window once the nodes have processed its requests.
-void AdmissionControl::schedule_probe(Ticket ticket) {
-  running_.at(ticket).probe_timer =
-      coordinator_.start_timer(coordinator_.get_time() + kProbeDelay, [this, ticket] {
-        RunningOperation& operation = running_.at(ticket);
-        if (!has_waiting_request(operation.lane)) return schedule_probe(ticket);
-        operation.probe =
-            start_probe(coordinator_, operation.targets, [this, ticket] { release_ticket(ticket); });
-      });
+void AdmissionControl::schedule_probe(Ticket ticket, Duration delay) {
+  running_.at(ticket).probe_timer = coordinator_.start_timer(coordinator_.get_time() + delay, [this, ticket] {
+    RunningOperation& operation = running_.at(ticket);
+    if (!has_waiting_request(operation.lane)) return schedule_probe(ticket, kProbeDelay);
+    operation.probe =
+        start_probe(coordinator_, operation.targets, [this, ticket] { release_ticket(ticket); });
+  });
 }
 
 Counters AdmissionControl::get_counters() const {

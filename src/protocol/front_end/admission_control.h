@@ -61,6 +61,7 @@ class AdmissionControl {
   struct RunningOperation {
     size_t lane = 0;
     RangeSet targets;
+    uint64_t cost = 0;
     Coordinator::TimerId probe_timer;
     std::optional<GatherId> probe;
   };
@@ -70,7 +71,7 @@ class AdmissionControl {
   WaitingRequest take_waiting(Ticket ticket);
   void schedule_start(size_t lane);
   void start_first_waiting(size_t lane);
-  void schedule_probe(Ticket ticket);
+  void schedule_probe(Ticket ticket, Duration delay);
 
   Coordinator& coordinator_;
   LoadLimits limits_;

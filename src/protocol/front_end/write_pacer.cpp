@@ -61,9 +61,9 @@ class WritePacer::PacedWrite : public std::enable_shared_from_this<PacedWrite> {
     const TimePoint now = coordinator_.get_time();
     const auto progress = coordinator_.find_exchange(part);
     if (progress && progress->awaited_nodes.size() > node_count / 8 && now < last_start_time_) {
-      coordinator_.start_timer(now + kTickInterval, [self = shared_from_this(), part, node_count] {
-        self->await_sample(part, node_count);
-      });
+      coordinator_.start_timer(
+          std::min(now + kTickInterval, last_start_time_),
+          [self = shared_from_this(), part, node_count] { self->await_sample(part, node_count); });
       return;
     }
     pacer_.sample_ = {now, volume_, now - start_time_};
@@ -92,7 +92,8 @@ class WritePacer::PacedWrite : public std::enable_shared_from_this<PacedWrite> {
       if (due_count >= sent_count + min_count) send_part(due_count - sent_count);
     }
     if (!unsent_nodes_.empty())
-      coordinator_.start_timer(now + kTickInterval, [self = shared_from_this()] { self->send_due_part(); });
+      coordinator_.start_timer(std::min(now + kTickInterval, last_start_time_),
+                               [self = shared_from_this()] { self->send_due_part(); });
   }
 
   GatherId send_part(uint64_t node_count) {

@@ -83,6 +83,7 @@ void Checker::check_open(const Operation& operation, const Result<std::string>& 
                      "promise 3: member {} of open {} is not a selected process", member, operation.index);
   }
   const std::set<uint32_t> unresolved_ranks = update_ambiguous_ranks(operation, undecided);
+  if (!folded_members && folded_members.error().code == EBUSY && is_overloaded(operation)) return;
   for (uint32_t rank = 0; rank < model_.get_options().rank_count; ++rank) {
     const ModelProcess& process = model_.get_latest_process(rank);
     const bool is_live = group.spec.selects_rank(rank) && process.start_step < operation.issue_step &&
@@ -131,7 +132,9 @@ void Checker::check_report(Operation& operation, const Result<Report>& report) {
   } else {
     check_classes(operation, json.at("result"));
   }
-  check_healthy_members(operation);
+  const bool is_refused =
+      std::ranges::any_of(json.at("errors"), [](const auto& cause) { return cause.at("error") == "EBUSY"; });
+  if (!is_refused || !is_overloaded(operation)) check_healthy_members(operation);
 }
 
 void Checker::check_effect(const ModelProcess& process, const Operation& write) {
@@ -313,6 +316,14 @@ bool Checker::is_ordered(const Operation& read, const ModelProcess& process, Ste
     return history_.operations[write.first].group->membership != read.group->membership ||
            (write.first < read.index) == (write.second < read_step);
   });
+}
+
+// With the lowest LoadLimits, operations run one at a time, and each can take 100 ms.
+bool Checker::is_overloaded(const Operation& operation) const {
+  constexpr ptrdiff_t kMinOverloadCount = 50;
+  return std::ranges::count_if(history_.operations, [&](const Operation& other) {
+           return other.return_step > operation.issue_step && other.group->epoch == operation.group->epoch;
+         }) >= kMinOverloadCount;
 }
 
 bool Checker::has_time_to_complete(const Operation& operation) const {
