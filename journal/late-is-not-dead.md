@@ -88,5 +88,9 @@ condition. Cells are p50 / worst in ms. No read lacked a healthy rank.
 | 10% of the hosts lost | 66 / 4,756 | 69 / 1,177 | 71 / 243 |
 | Both, with 1% loss and hung nodes | 334 / 4,755 | | 96 / 721 |
 
+With 300 reads, the last condition had a p99 of 738 ms, and lacked no healthy rank. At 5% loss, an early result skipped a healthy node in 1 of 60
+reads, and with blocked UDP, 1% loss and lost hosts in 2 of 60. A limit of 100 instead of 60 ms gave 0 and 2 of 60, which shows no gain, and
+failed `LostSubtreeTest`, so it stays at 60 ms.
+
 The code did not shrink. The peer table and the router lost the seven mechanisms and 92 lines, but the link states, the detector and the
 early results added about 500.
