@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <cstdio>
 #include <string_view>
 
 #include "tgfs/check_filter/check_filter_command.h"
@@ -9,6 +10,7 @@
 #include "tgfs/file_commands.h"
 #include "tgfs/file_tools/file_tools.h"
 #include "tgfs/launch/commands.h"
+#include "tgfs/stacks/crash_monitor.h"
 #include "tgfs/stacks/gdb_command.h"
 #include "tgfs/stacks/stacks_command.h"
 
@@ -38,5 +40,8 @@ int main(int argument_count, char** arguments) {
   tgfs::tools::add_diff_command(command_line);
   tgfs::tools::add_copy_command(command_line);
   tgfs::add_check_filter_command(command_line);
-  return static_cast<int>(command_line.run(argument_count, arguments));
+  const auto status = static_cast<int>(command_line.run(argument_count, arguments));
+  if (!tgfs::stacks::has_started_crash_threads()) return status;
+  std::fflush(nullptr);
+  _exit(status);
 }

@@ -1,5 +1,6 @@
 #include "tgfs/stacks/crash_monitor.h"
 
+#include <atomic>
 #include <set>
 #include <thread>
 
@@ -43,6 +44,8 @@ constexpr Duration kStartPollInterval = 100ms;
 constexpr Duration kMaxExitDelay = 3s;
 // The errors of `break` that last.
 constexpr std::array<std::string_view, 5> kRefusals{"EACCES", "EOPNOTSUPP", "ENOSPC", "EMFILE", "EINVAL"};
+
+std::atomic<bool> has_started_thread = false;
 
 Result<tools::GroupReport> send_command(client::Session& session, const Options& options,
                                         const std::string& command) {
@@ -218,6 +221,8 @@ void monitor_job(const std::shared_ptr<CrashMonitor::SharedState>& state, const 
 
 }  // namespace
 
+bool has_started_crash_threads() { return has_started_thread; }
+
 CrashMonitor::CrashMonitor(std::string session_directory, CrashOptions options)
     : state_(new SharedState{std::move(session_directory), options}) {}
 
@@ -237,6 +242,7 @@ void CrashMonitor::add_job(client::Session& session, const Options& options) {
   const std::lock_guard lock(state_->mutex);
   if (!state_->jobs.try_emplace(options.job, options).second) return;
   ++state_->busy_thread_count;
+  has_started_thread = true;
   std::thread(monitor_job, state_, options).detach();
 }
 

@@ -16,6 +16,9 @@ struct CrashOptions {
   Duration hold_duration{};    // After the report.
 };
 
+// Such a thread may be blocked in a read, so the process must then exit without static destructors.
+bool has_started_crash_threads();
+
 // Each job has a thread with its own connection, because a read of `events` blocks.
 class CrashMonitor {
  public:
