@@ -56,7 +56,12 @@ def check_absences(history: History) -> Iterator[Violation]:
         if not event.report:
             continue
         if event.is_lost_write():
-            faults = (fault for fault in history.faults if fault.role in ("front_end", SUPERVISED_ROLE))
+            # Only the end of a front end gives EIO. A pause gives ETIMEDOUT, which check_errors evaluates.
+            faults = (
+                fault
+                for fault in history.faults
+                if fault.role == SUPERVISED_ROLE or (fault.role, fault.kind) == ("front_end", "kill")
+            )
             if not any(fault.start < event.end and event.start < fault.end for fault in faults):
                 yield Violation("liveness", f"{event}: a healthy front end has not responded")
             continue

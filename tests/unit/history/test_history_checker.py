@@ -238,6 +238,14 @@ def test_tolerance_excuses_no_timeout_at_a_front_end_that_serves_others(history)
     assert ["ETIMEDOUT" in violation.message for violation in check_history(history, tolerance_s=2)] == [True]
 
 
+@pytest.mark.parametrize(("kind", "is_explained"), [("kill", True), ("pause", False), ("cut_both", False)])
+def test_only_the_end_of_a_front_end_loses_a_write(history, kind, is_explained):
+    write = history.write_mark("a", 1, ok="", unknown="0-7")
+    write.report["operation"] = 0
+    history.faults = [Fault(kind, "front_end", "front_end", write.start, write.start + 0.02)]
+    assert (check_history(history) == []) == is_explained
+
+
 def test_replacement_of_the_front_end_excuses_only_the_outcome_of_a_write(history):
     write = history.write_mark("a", 1, ok="", unknown="0-7")
     write.report["operation"] = 0
