@@ -193,6 +193,28 @@ TEST(EarlyFlushTest, CrashOfARelayThatWaitsForOneNodeRepeatsOnlyThatNode) {
   EXPECT_EQ(scheduler.get_violation().value_or(""), "");
 }
 
+TEST(ConfirmationTest, FrontEndWithoutAFreeLinkStillTriesOneNode) {
+  Scheduler scheduler(/*seed=*/1, /*is_tracing=*/false);
+  Cluster cluster(scheduler, {.model = {.node_count = 8, .rank_count = 8},
+                              .relay_count = 6,
+                              .has_preferred_parents = true,
+                              .timing = {.max_bypass_link_count = 0}});
+  Recorder recorder(scheduler, cluster);
+  cluster.launch();
+  scheduler.run_for(15s);
+  // The bypass of the upper relay leaves the front end a link without a response, which fills its bound.
+  cluster.get_daemon(cluster.get_parent_host(kLeafRelay)).pause();
+  cluster.get_daemon(kLeafRelay).pause();
+  const Operation& first_open = recorder.open_group({});
+  ASSERT_TRUE(scheduler.run_until([&] { return first_open.has_returned(); }, 1s));
+  const HostIndex node = cluster.get_node_host(7);
+  cluster.get_network().block_route(cluster.get_parent_host(node), node);
+  const Operation& open = recorder.open_group({});
+  ASSERT_TRUE(scheduler.run_until([&] { return open.has_returned(); }, 5s));
+  EXPECT_EQ(open.group->members.size(), 8);
+  EXPECT_EQ(scheduler.get_violation().value_or(""), "");
+}
+
 TEST(LostRelayHostsTest, FirstOperationReachesEveryNode) {
   constexpr uint32_t kLargeNodeCount = 2048;
   Scheduler scheduler(/*seed=*/1, /*is_tracing=*/false);

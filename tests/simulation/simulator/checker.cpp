@@ -321,6 +321,10 @@ bool Checker::is_ordered(const Operation& read, const ModelProcess& process, Ste
 // With the lowest LoadLimits, operations run one at a time, and each can take 100 ms.
 bool Checker::is_overloaded(const Operation& operation) const {
   constexpr ptrdiff_t kMinOverloadCount = 50;
+  const Duration latency = operation.return_time - operation.issue_time;
+  if (!history_.has_overload || operation.kind == OperationKind::kWrite ||
+      latency < operation.group->spec.timeout * 2 / 3)
+    return false;
   return std::ranges::count_if(history_.operations, [&](const Operation& other) {
            return other.return_step > operation.issue_step && other.group->epoch == operation.group->epoch;
          }) >= kMinOverloadCount;

@@ -35,7 +35,8 @@ class Checker {
   std::set<uint32_t> update_ambiguous_ranks(const Operation& open, const Undecided& undecided);
 
   bool is_ordered(const Operation& read, const ModelProcess& process, Step read_step) const;
-  // Whether so many operations overlap `operation` that its admission may be refused.
+  // Whether `operation` is an open or read that has waited so long, beside so many others, that it may be
+  // refused.
   bool is_overloaded(const Operation& operation) const;
   bool has_time_to_complete(const Operation& operation) const;
   bool is_node_healthy(uint32_t node, const Operation& operation) const;

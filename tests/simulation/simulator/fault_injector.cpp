@@ -82,8 +82,9 @@ void FaultInjector::pause_daemon(HostIndex host) {
   DaemonProcess& daemon = cluster_.get_daemon(host);
   if (!daemon.is_running()) return;
   const Duration duration = draw_fault_duration();
-  // A single pause of under three seconds is not a failure.
-  if (duration >= 3s || daemon.get_pause_count() > 0) record_impairment(host, duration);
+  // A single shorter pause is not a failure.
+  const Duration max_pause = cluster_.get_role(host) == Role::kNode ? 3s : 1s;
+  if (duration >= max_pause || daemon.get_pause_count() > 0) record_impairment(host, duration);
   if (duration >= 400ms) record_straggler(host, duration);
   daemon.pause();
   scheduler_.schedule_after(duration, [&daemon] { daemon.resume(); });
@@ -264,7 +265,7 @@ void FaultInjector::block_route(HostIndex source, HostIndex destination, Duratio
 }
 
 void FaultInjector::record_straggler(HostIndex host, Duration duration) {
-  if (cluster_.get_role(host) != Role::kNode) return record_impairment(host, duration);
+  if (cluster_.get_role(host) != Role::kNode) return;
   TimePoint& end_time = history_.node_faults[host - cluster_.get_node_host(0)].straggling_until;
   end_time = std::max(end_time, scheduler_.get_time() + duration + 200ms);
 }

@@ -72,6 +72,7 @@ struct History {
   std::deque<Operation> operations;
   std::vector<NodeFaults> node_faults;
   TimePoint impaired_until;      // For faults that can affect any node.
+  bool has_overload = false;     // As the option --overload.
   bool has_lost_record = false;  // Nothing then shows a front end the nodes that are silent.
 };
 

@@ -83,6 +83,7 @@ RunResult run_seed(uint64_t seed, bool is_tracing, bool has_overload) {
   Cluster cluster(scheduler, options);
   cluster.get_model().job_ranks.has_unique_ranks = has_overload && scheduler.draw_percent(50);
   Recorder recorder(scheduler, cluster);
+  recorder.get_history().has_overload = has_overload;
   FaultInjector injector(scheduler, cluster, recorder.get_history());
   std::vector<RandomClient> clients(1 + scheduler.draw_below(3),
                                     RandomClient(scheduler, cluster, recorder, has_overload));
