@@ -18,8 +18,9 @@ namespace tgfs::stacks {
 namespace {
 
 constexpr std::string_view kScriptName = "the batch script";
-// A crash is seen only in a job that has been found.
-constexpr Duration kJobSearchInterval = std::chrono::seconds(1);
+// A crash, or the progress that a short step is, is seen only in a job that has been found.
+constexpr Duration kMaxJobSearchInterval = std::chrono::seconds(1);
+constexpr int kMinJobSearchCount = 40;  // In each `--after`.
 
 struct WatchOptions : Options {
   Duration stall_timeout = std::chrono::minutes(10);
@@ -65,9 +66,9 @@ class Watcher {
   // Returns early if a job has started, crashed or ended.
   Status wait_for_round() {
     const TimePoint round_time = tracker_.get_next_round_time(Clock::now());
-    const bool is_searching = !has_live_job() || (options_.crash.holds_crashes && target_.has_all_steps());
-    while (!crashes_.wait_until(std::min(round_time, Clock::now() + kJobSearchInterval)) &&
-           Clock::now() < round_time) {
+    const bool is_searching = !has_live_job() || target_.has_all_steps();
+    const Duration interval = std::min(kMaxJobSearchInterval, options_.stall_timeout / kMinJobSearchCount);
+    while (!crashes_.wait_until(std::min(round_time, Clock::now() + interval)) && Clock::now() < round_time) {
       if (Status status = check_interruption(); !status) return status;
       if (!is_searching) continue;
       const auto listing = target_.list_jobs();
