@@ -92,3 +92,15 @@ Joins await no response in this sense, and still rely on TCP.
 - That the copy of the output costs nothing. See [daemon-profile.md](daemon-profile.md).
 - That waits on one link rarely overlap. With 16 clients at 1,000 nodes they nearly always do, and the daemons sent 42,000 datagrams in 6 s.
   Since each response postpones the link's next probe, they send 12,000. The latencies did not differ.
+
+## With the new failure detector
+
+The tables above predate it, and show the best of seven schedules. On 4363ef69, two runs of 100 reads at 16,000 nodes were worse. The host withheld CPU
+time during the second, and a third run timed out.
+
+| run | no loss | 0.1% | 1% | 5% |
+| --- | --- | --- | --- | --- |
+| 1 | 83 / 90 | 85 / 98 | 100 / 167 | 189 / 426 |
+| 2 | 110 / 167 | 90 / 119 | 102 / 204 | 190 / 360 |
+
+The TCP segments of a read at 5% rose from 57,000 to 74,000. An unverified guess is that lateness under loss now causes needless bypasses.
