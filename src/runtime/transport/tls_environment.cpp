@@ -1,8 +1,10 @@
 #include "runtime/transport/tls_environment.h"
 
 #include <absl/container/flat_hash_map.h>
+
 #include <sched.h>
 #include <sys/resource.h>
+#include <map>
 
 #include <csignal>
 #include <map>
@@ -22,6 +24,8 @@ namespace {
 constexpr int kMaxPollsBeforeWakeup = 8;
 // More than heartbeats alone leave unacknowledged.
 constexpr size_t kMinBacklogBytes = 4096;
+constexpr Duration kBacklogScanInterval = std::chrono::milliseconds(50);
+constexpr Duration kBacklogMemory = std::chrono::milliseconds(500);
 // A peer whose message pauses for longer may itself be paused.
 constexpr Duration kMaxReceiveGap = std::chrono::seconds(2);
 constexpr int kMaxPortAttemptCount = 8;
@@ -149,8 +153,31 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver, pr
     if (descriptor < 0) return false;
     const TcpStatus status = get_tcp_status(descriptor);
     if (links_.at(id)->has_partial_message() && status.receive_idle_time < kMaxReceiveGap) return true;
-    return !status.is_awaiting_host && status.is_sending &&
-           get_send_queue_size(descriptor) >= kMinBacklogBytes;
+    return status.is_awaiting_host ? is_host_receiving_backlog(*links_.at(id))
+                                   : has_backlog(descriptor, status);
+  }
+
+  static bool has_backlog(int descriptor, const TcpStatus& status) {
+    return status.is_sending && get_send_queue_size(descriptor) >= kMinBacklogBytes;
+  }
+
+  // This daemon's large messages on other links to the same host can displace all packets of `link`.
+  bool is_host_receiving_backlog(const Link& link) {
+    const auto get_host = [](const Link& other) {
+      return other.get_address().substr(0, other.get_address().rfind(':'));
+    };
+    if (const TimePoint now = Clock::now(); now - backlog_scan_time_ >= kBacklogScanInterval) {
+      backlog_scan_time_ = now;
+      std::erase_if(backlog_times_, [&](const auto& entry) { return now - entry.second >= kBacklogMemory; });
+      for (const auto& [id, other] : links_) {
+        const int descriptor = other->get_descriptor();
+        if (descriptor < 0 || other->get_address().empty()) continue;
+        const TcpStatus status = get_tcp_status(descriptor);
+        if (!status.is_awaiting_host && has_backlog(descriptor, status))
+          backlog_times_[get_host(*other)] = now;
+      }
+    }
+    return backlog_times_.contains(get_host(link));
   }
 
   Duration get_round_trip_time(LinkId id) override {
@@ -264,6 +291,8 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver, pr
 
   StateMachine* machine_ = nullptr;  // Null before `start` and after `request_exit`.
   absl::flat_hash_map<LinkId, std::shared_ptr<Link>> links_;
+  std::map<std::string, TimePoint> backlog_times_;  // By host: when it was last seen to receive a backlog.
+  TimePoint backlog_scan_time_;
   TimePoint wakeup_time_ = kNever;
   int wakeup_poll_count_ = 0;
   bool has_new_input_ = false;
