@@ -7,7 +7,6 @@
 #include <map>
 
 #include <csignal>
-#include <map>
 
 #include "base/common/event_log.h"
 #include "runtime/transport/connector.h"
