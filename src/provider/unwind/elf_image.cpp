@@ -83,7 +83,7 @@ std::optional<ElfImage> read_elf_image(Memory& memory, uint64_t base_address) {
   return image;
 }
 
-std::optional<std::string> read_loader_data(Memory& memory, std::string_view auxiliary_vector) {
+std::optional<LoaderSegment> find_loader_segment(Memory& memory, std::string_view auxiliary_vector) {
   constexpr uint64_t kMaxDataBytes = 1 << 20;
   Elf64_auxv_t entry{};
   for (; entry.a_type != AT_BASE; auxiliary_vector.remove_prefix(sizeof entry)) {
@@ -91,15 +91,13 @@ std::optional<std::string> read_loader_data(Memory& memory, std::string_view aux
       return std::nullopt;
   }
   const uint64_t base_address = entry.a_un.a_val;
-  if (base_address == 0) return "";
+  if (base_address == 0) return LoaderSegment();
   const auto image = read_elf_image(memory, base_address);
   if (!image) return std::nullopt;
   const auto segment = std::find_if(image->segments.rbegin(), image->segments.rend(),
                                     [](const Elf64_Phdr& other) { return other.p_type == PT_LOAD; });
-  std::string data(std::min(segment->p_memsz, kMaxDataBytes), '\0');
-  const uint64_t address = base_address - image->get_header_address() + segment->p_vaddr;
-  if (memory.read_bytes(address, std::as_writable_bytes(std::span(data))) != data.size()) return std::nullopt;
-  return data;
+  return LoaderSegment{base_address - image->get_header_address() + segment->p_vaddr,
+                       std::min(segment->p_memsz, kMaxDataBytes)};
 }
 
 }  // namespace tgfs::unwind

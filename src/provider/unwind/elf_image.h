@@ -30,8 +30,13 @@ struct ElfImage {
 // Returns nothing unless a 64-bit ELF header with a loadable segment is at `base_address`.
 std::optional<ElfImage> read_elf_image(Memory& memory, uint64_t base_address);
 
-// Returns the writable segment of the dynamic loader, or nothing if it is unreadable. It holds the counter
-// behind `dlpi_adds`, so its content never recurs after a dlopen. A static program gives no bytes.
-std::optional<std::string> read_loader_data(Memory& memory, std::string_view auxiliary_vector);
+struct LoaderSegment {
+  uint64_t address = 0;
+  uint64_t size = 0;  // 0 in a static program.
+};
+
+// Returns the writable segment of the dynamic loader, or nothing if its headers are unreadable. It holds the
+// counter behind `dlpi_adds`, so its content never recurs after a dlopen.
+std::optional<LoaderSegment> find_loader_segment(Memory& memory, std::string_view auxiliary_vector);
 
 }  // namespace tgfs::unwind

@@ -51,6 +51,10 @@ StackChanges remove_ids(const StackChanges& stacks) {
   return result;
 }
 
+bool has_digest(const Report& report) {
+  return std::ranges::any_of(report.classes, [](const StackClass& item) { return !item.digest.empty(); });
+}
+
 const RangeSet& get_unmoved_ranks(const Report& report) {
   return report.sample_count > 1 ? report.unmoved_ranks : report.sampled_ranks;
 }
@@ -62,16 +66,23 @@ Comparison compare_reports(const Report& earlier, Report& later) {
   };
   Comparison comparison;
   StackChanges& stacks = comparison.stacks;
-  for (const StackClass& stack_class : earlier.classes)
-    stacks[stack_class.frames].earlier_ranks |= convert_ranks(stack_class.ranks.get_values());
-  for (const StackClass& stack_class : later.classes)
-    stacks[stack_class.frames].later_ranks |= stack_class.ranks.get_values();
+  // A report shows only the IDs that its own stacks need, but its digests cover all.
+  const bool has_digests = has_digest(earlier) && has_digest(later);
+  StackChanges digests;
+  const auto add_ranks = [&](const StackClass& item, const RangeSet& ranks, RangeSet StackChange::*set) {
+    stacks[item.frames].*set |= ranks;
+    if (has_digests) digests[item.digest.empty() ? item.frames : std::vector{item.digest}].*set |= ranks;
+  };
+  for (const StackClass& item : earlier.classes)
+    add_ranks(item, convert_ranks(item.ranks.get_values()), &StackChange::earlier_ranks);
+  for (const StackClass& item : later.classes)
+    add_ranks(item, item.ranks.get_values(), &StackChange::later_ranks);
 
   const RangeSet earlier_ranks = convert_ranks(earlier.sampled_ranks);
   const RangeSet common_ranks = earlier_ranks & later.sampled_ranks;
-  const RangeSet unmoved_ranks =
-      (convert_ranks(get_unmoved_ranks(earlier)) & get_unmoved_ranks(later)) - list_changed_ranks(stacks);
-  // A report has only the IDs that its own stacks need, and a rebuild changes them.
+  const RangeSet unmoved_ranks = (convert_ranks(get_unmoved_ranks(earlier)) & get_unmoved_ranks(later)) -
+                                 list_changed_ranks(has_digests ? digests : stacks);
+  // A rebuild changes the IDs too, so they prove no move.
   stacks = remove_ids(stacks);
   comparison.moved_ranks =
       (list_changed_ranks(stacks) | convert_ranks(earlier.moved_ranks) | later.moved_ranks) & common_ranks;

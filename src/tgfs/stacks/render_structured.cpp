@@ -132,6 +132,7 @@ std::string render_json(const Report& report) {
   for (const StackClass& stack_class : report.classes) {
     classes.push_back(describe_class(report, stack_class));
     classes.back()["frames"] = stack_class.frames;
+    if (!stack_class.digest.empty()) classes.back()["digest"] = stack_class.digest;
   }
   document["classes"] = std::move(classes);
   document["tree"] = describe_frames(report);

@@ -24,6 +24,8 @@ struct StackClass {
   RankSet ranks;
   std::optional<Representative> representative;
   uint64_t weight = 0;  // Its rank counts in all samples together, or 0 if that is unknown.
+  // Of the frames with the IDs of all functions. Empty if none has an ID, and in a report up to 0.4.
+  std::string digest;
 };
 
 struct JobDiagnosis : diagnosis::Diagnosis {

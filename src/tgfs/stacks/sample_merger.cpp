@@ -124,6 +124,8 @@ void prune_function_ids(std::vector<StackClass>& classes) {
   for (const StackClass& item : classes) pruner.add_names(list_frames(item));
   for (const StackClass& item : classes) pruner.add_callers(list_frames(item));
   for (StackClass& item : classes) {
+    if (has_id(item))
+      item.digest = fmt::format("{:016x}", compute_digest(fmt::to_string(fmt::join(item.frames, "\n"))).low);
     const std::vector<bool> is_needed = pruner.find_needed_ids(list_frames(item));
     for (size_t index = 0; index < item.frames.size(); ++index) {
       if (!is_needed[index]) item.frames[index] = remove_function_ids(item.frames[index]);

@@ -100,6 +100,7 @@ Report parse_saved_report(Json document) {
   for (const Json& item : document.at("classes")) {
     StackClass& stack_class = report.classes.emplace_back();
     item.at("frames").get_to(stack_class.frames);
+    stack_class.digest = item.value("digest", "");
     stack_class.ranks = parse_ranks(report, item.at("members"));
     stack_class.representative = parse_representative(item.at("representative"));
     if (stack_class.frames.empty() || stack_class.ranks.empty())

@@ -4,7 +4,6 @@
 # conda: python-freethreading=3.13
 # timeout: 180
 # exclusive: yes
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 cat > train.py << 'END'
@@ -30,5 +29,5 @@ for ((attempt = 0; attempt < 200 && SECONDS < deadline; attempt++)); do
   start_time_ms=$(get_time_ms)
   run_tgfs read jobs/job/@all/globals/loss
   echo "duration_ms: $(($(get_time_ms) - start_time_ms))"
-  check_known_issue expect_output '^complete'
+  expect_output '^complete'
 done

@@ -204,11 +204,12 @@ def test_debug_file_that_is_installed_during_the_session_is_used(hosts, tmp_path
 
 
 @pytest.mark.parametrize("copy_command", ["cp", "cp --remove-destination", "cp --preserve=timestamps"])
-def test_reloaded_library_without_a_build_id_has_its_new_names(hosts, tmp_path, copy_command):
+@pytest.mark.parametrize("build_id", ["none", "0x0123456789abcdef"])
+def test_reloaded_library_has_its_new_names(hosts, tmp_path, copy_command, build_id):
     script = f"""for name in ocean cloud; do
           echo "static void $name(int size) {{ pause(); }}
             void run_kernel(void) {{ $name($((size += 1))); }}" > kernel.c
-          gcc -w -shared -fPIC -Wl,--build-id=none -o $name.so kernel.c
+          gcc -w -shared -fPIC -Wl,--build-id={build_id} -o $name.so kernel.c
         done
         touch -r ocean.so cloud.so
         gcc -o solver '-DCOPY="{copy_command}"' {__file__.replace("test_labels.py", "reloader.c")}"""

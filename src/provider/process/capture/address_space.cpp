@@ -174,8 +174,21 @@ std::optional<unwind::Stack> AddressSpace::unwind_snapshot(const unwind::Registe
 }
 
 std::optional<std::string> AddressSpace::read_loader_data() const {
-  return unwind::read_loader_data(*memory_,
-                                  process_.read_thread_file(memory_->get_thread_id(), "auxv").value_or(""));
+  std::unique_lock lock(layout_->mutex);
+  auto segment = layout_->loader_segment;
+  if (!segment) {
+    lock.unlock();
+    segment = unwind::find_loader_segment(
+        *memory_, process_.read_thread_file(memory_->get_thread_id(), "auxv").value_or(""));
+    if (!segment) return std::nullopt;
+    lock.lock();
+    layout_->loader_segment = segment;
+  }
+  lock.unlock();
+  std::string data(segment->size, '\0');
+  if (memory_->read_bytes(segment->address, std::as_writable_bytes(std::span(data))) != data.size())
+    return std::nullopt;
+  return data;
 }
 
 bool AddressSpace::is_loader_unchanged(TimePoint start_time) const {
@@ -350,16 +363,29 @@ bool AddressSpace::has_mapping(const Mapping& mapping) const {
          (mapping.inode != 0 ? mapping.path : "");
 }
 
-bool AddressSpace::is_current(const Mapping& mapping, const CodeLayout::Slot& slot) {
+bool AddressSpace::is_current(const Mapping& mapping, CodeLayout::Slot& slot) {
   if (!epoch_.is_layout_fresh && !has_mapping(mapping)) return false;
   if (slot.check.fault_count == epoch_.fault_count) return true;
   const MappedFile* file = slot.file.value_or(nullptr).get();
   if (file == nullptr) return layout_->has_mapping_query && mapping.inode == 0;
+  if (memory_->read_with_timeout(file->fingerprint_address, file->fingerprint.size()) != file->fingerprint)
+    return false;
   // Nothing in memory identifies a file without a build ID.
-  return memory_->read_with_timeout(file->fingerprint_address, file->fingerprint.size()) ==
-             file->fingerprint &&
-         (!file->code->get_image().build_id.empty() ||
-          (file->attributes && read_attributes(*file) == file->attributes));
+  return file->code->get_image().build_id.empty()
+             ? file->attributes && read_attributes(*file) == file->attributes
+             : has_same_version(*file, slot.loader_digest);
+}
+
+// A build ID does not cover `.symtab`, and a file that is loaded again can have the same address and inode
+// number. So a file whose version has named a frame is looked up again after each change of the loader's
+// data.
+bool AddressSpace::has_same_version(const MappedFile& file, uint64_t& loader_digest) {
+  const uint64_t version = *file.version;
+  if (version == MappedFile::kUnreadVersion || version == MappedFile::kUnreachableVersion) return true;
+  if (epoch_.loader_digest == 0) epoch_.loader_digest = compute_digest(read_loader_data().value_or("")).low;
+  if (std::exchange(loader_digest, epoch_.loader_digest) == epoch_.loader_digest) return true;
+  const auto attributes = read_attributes(file);
+  return !attributes || attributes->compute_version() == version;
 }
 
 std::optional<FileAttributes> AddressSpace::read_attributes(const MappedFile& file) {

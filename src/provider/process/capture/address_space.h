@@ -63,7 +63,8 @@ class AddressSpace : public unwind::CodeMap {
   void refresh_layout();
   const std::vector<Mapping>& get_all_mappings();
   bool has_mapping(const Mapping& mapping) const;
-  bool is_current(const Mapping& mapping, const CodeLayout::Slot& slot);
+  bool is_current(const Mapping& mapping, CodeLayout::Slot& slot);
+  bool has_same_version(const MappedFile& file, uint64_t& loader_digest);
   std::optional<FileAttributes> read_attributes(const MappedFile& file);
   std::vector<uint64_t> list_jit_descriptors(bool are_hidden);
   FilePointer load_file(const Mapping& mapping);
@@ -90,6 +91,7 @@ class AddressSpace : public unwind::CodeMap {
     uint64_t fault_count = 0;  // 0 until it is needed.
     TimePoint check_time;      // The latest CodeCheck::end_time of the code that was used.
     bool is_layout_fresh = false;
+    uint64_t loader_digest = 0;  // 0 until it is needed.
     std::vector<Mapping> all_mappings;
     std::vector<Region> regions;
     std::array<std::unique_ptr<symbols::JitObjects>, 2> jit_objects;  // As Runtimes::jit_descriptors.

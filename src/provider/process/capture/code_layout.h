@@ -19,6 +19,7 @@ struct CodeLayout {
     // Empty until a read needs it. Null if the mapping belongs to no ELF object.
     std::optional<std::shared_ptr<const MappedFile>> file;
     CodeCheck check;
+    uint64_t loader_digest = 0;  // Of the dynamic loader's data before the last check of the file's version.
   };
   // What searches of the files have found. Each optional is empty before its search.
   struct Runtimes {
@@ -38,6 +39,7 @@ struct CodeLayout {
   std::mutex mutex;         // Guards the members below.
   std::vector<Slot> slots;  // One for each mapping.
   Runtimes runtimes;
+  std::optional<unwind::LoaderSegment> loader_segment;
 };
 
 }  // namespace tgfs::process

@@ -17,12 +17,12 @@ constexpr int kMaxPauseCount = 1000;
 // Until then, the attempts that a thread's wake-up has ended do not count toward that limit: brief sleeps end
 // most.
 constexpr Duration kWakeupRetryTime = std::chrono::seconds(4);
-// One thread that keeps sleeping ends the round of a shared tracer again and again.
-constexpr Duration kSharedTracerTimeout = std::chrono::milliseconds(100);
+// Of an attempt to pause several threads. It grows with their delay, as on saturated cores.
+constexpr Duration kMinAttemptTimeout = std::chrono::milliseconds(100);
 // A sleeping thread that has ended this many attempts is stopped when it next runs.
 constexpr int kMaxWakeupCount = 2;
-// Threads that run only for microseconds are rarely found running, and never all at once. After this time,
-// such a thread is interrupted in its sleep.
+// Threads that run only for microseconds are rarely found running, and never all at once. After this time, a
+// process with such a thread has all threads interrupted that have run, also in their sleep.
 constexpr Duration kAwaitedWakeupTime = std::chrono::milliseconds(100);
 constexpr size_t kMaxConcurrentTracerCount = 32;
 // Bounds the memory of the copies.
@@ -31,6 +31,35 @@ constexpr size_t kMaxConcurrentThreadCount = 64;
 Status ignore_exit(const Status& status) {
   return status || status.error().code == ESRCH ? Status() : status;
 }
+
+// One thread of `run_while_paused`.
+class PausedThread {
+ public:
+  PausedThread(CaptureTarget& target, pid_t thread_id)
+      : taker(target, thread_id, {}), process_(*target.process), thread_id_(thread_id) {}
+
+  // Whether the thread has gone to sleep several times. Linux counts a stop as a sleep.
+  bool keeps_waking() const {
+    return read_status().sleep_count >= first_status_.sleep_count + stop_count + kMaxWakeupCount;
+  }
+  bool has_run() const {
+    const ThreadStatus status = read_status();
+    return status.state == 'R' || status.sleep_count != first_status_.sleep_count;
+  }
+
+  SnapshotTaker taker;
+  uint64_t stop_count = 0;
+  int wakeup_count = 0;  // Of the checks in which it was the first thread to be found awake.
+
+ private:
+  ThreadStatus read_status() const {
+    return read_thread_status(process_, thread_id_).value_or(ThreadStatus());
+  }
+
+  const Process& process_;
+  const pid_t thread_id_;
+  const ThreadStatus first_status_ = read_status();
+};
 
 // Returns whether another snapshot can give a better stack than `stack`, and sets its options.
 bool plan_better_snapshot(SnapshotTaker& taker, const StackCopy& copy, const unwind::Stack& stack) {
@@ -153,62 +182,65 @@ CaptureResult capture_threads(AddressSpace& address_space, ThreadSelection selec
 
 Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid_t>()> list_threads,
                         absl::FunctionRef<bool()> read, TimePoint deadline) {
-  std::map<pid_t, SnapshotTaker> takers;  // Of all attempts, because threads may take turns.
+  std::map<pid_t, PausedThread> threads;  // Of all attempts, because threads may take turns.
   const auto add_threads = [&] {
-    for (const pid_t id : list_threads()) takers.try_emplace(id, target, id, CaptureOptions());
-    return takers.size();
+    for (const pid_t id : list_threads()) threads.try_emplace(id, target, id);
+    return threads.size();
   };
   const TimePoint retry_end_time = Clock::now() + kWakeupRetryTime;
   const TimePoint interruption_time = Clock::now() + kAwaitedWakeupTime;
-  std::map<const SnapshotTaker*, int> wakeup_counts;  // Only of the first thread that each check finds awake.
-  std::map<const SnapshotTaker*, int> total_wakeup_counts;
   int pause_count = 0;
   for (int attempt = 0; attempt == 0 || Clock::now() < deadline; ++attempt) {
-    if ((Clock::now() < retry_end_time ? pause_count : attempt) >= kMaxPauseCount) break;
+    const TimePoint now = Clock::now();
+    if ((now < retry_end_time ? pause_count : attempt) >= kMaxPauseCount) break;
     const size_t count = add_threads();
     // One sleep of a single thread is long enough for a read.
-    const bool may_interrupt_sleep =
-        arch::kCanAlwaysCompleteCalls && count > 1 && Clock::now() >= interruption_time;
-    const TimePoint attempt_deadline = attempt == 0 && count > 1 && count <= kMaxConcurrentTracerCount
-                                           ? std::min(deadline, Clock::now() + kSharedTracerTimeout)
-                                           : deadline;
+    const bool can_interrupt_sleep = arch::kCanAlwaysCompleteCalls && count > 1;
+    // A thread that keeps sleeping ends the round of a shared tracer again and again, and evades its timer.
+    const bool has_timeout =
+        count > 1 && (attempt == 0 ? count <= kMaxConcurrentTracerCount : can_interrupt_sleep);
+    const TimePoint attempt_deadline =
+        has_timeout ? std::min(deadline, now + std::max(kMinAttemptTimeout, now - interruption_time))
+                    : deadline;
+    const bool interrupts_threads =
+        can_interrupt_sleep && now >= interruption_time &&
+        std::ranges::any_of(threads, [](const auto& entry) { return entry.second.keeps_waking(); });
     // A thread that wakes often has its snapshot last and its check first.
-    std::array<std::vector<SnapshotTaker*>, 2> phases;
-    for (auto& [id, taker] : takers) phases[wakeup_counts[&taker] > 0 ? 1 : 0].push_back(&taker);
-    std::ranges::sort(phases[1], {}, [&](const SnapshotTaker* taker) { return wakeup_counts[taker]; });
-    std::vector<SnapshotTaker*> paused;
+    std::array<std::vector<PausedThread*>, 3> phases;
+    for (auto& [id, thread] : threads) {
+      const bool interrupts_sleep = interrupts_threads && thread.has_run();
+      thread.taker.options = {.needs_stop = true,
+                              .awaits_wakeup = interrupts_sleep || thread.wakeup_count >= kMaxWakeupCount,
+                              .interrupts_sleep = interrupts_sleep,
+                              .has_concurrent_stops = attempt > 0 && count > 1,
+                              .deadline = attempt_deadline};
+      phases[interrupts_sleep ? 2 : (thread.wakeup_count > 0 ? 1 : 0)].push_back(&thread);
+    }
+    std::ranges::sort(phases[1], {}, &PausedThread::wakeup_count);
+    std::vector<PausedThread*> paused;
     Status status;
     for (const auto& phase : phases) {
       const auto pause_thread = [&](size_t index) -> StepTask<Status> {
-        SnapshotTaker& taker = *phase[index];
-        const bool interrupts_sleep = may_interrupt_sleep && total_wakeup_counts[&taker] >= kMaxWakeupCount;
-        taker.options = {.needs_stop = true,
-                         .awaits_wakeup = interrupts_sleep || wakeup_counts[&taker] >= kMaxWakeupCount,
-                         .interrupts_sleep = interrupts_sleep,
-                         .has_concurrent_stops = attempt > 0 && count > 1,
-                         .deadline = attempt_deadline};
-        auto task = taker.take_snapshot();
+        auto task = phase[index]->taker.take_snapshot();
         while (const NextStep time = task.advance()) co_yield *time;
-        co_return ignore_exit(task.take_result().map([&] { paused.push_back(&taker); }));
+        if (phase[index]->taker.user_registers) ++phase[index]->stop_count;
+        co_return ignore_exit(task.take_result().map([&] { paused.push_back(phase[index]); }));
       };
-      // A thread that fails to stop must wait for the exit of its tracer, so later attempts share none.
-      const size_t max_count = attempt == 0 ? SIZE_MAX : kMaxConcurrentTracerCount;
+      // Each thread whose wake-up is awaited has its own tracer.
+      const size_t max_count = attempt == 0 || &phase == &phases[2] ? SIZE_MAX : kMaxConcurrentTracerCount;
       if (status) status = run_concurrently(phase.size(), max_count, pause_thread).take_result();
     }
     const bool is_consistent = status && add_threads() == count && read();
     bool is_paused = status.has_value();
     std::ranges::reverse(paused);
-    for (SnapshotTaker* taker : paused) {
-      if (taker->is_still_paused()) continue;
-      if (!taker->user_registers) {
-        ++total_wakeup_counts[taker];
-        wakeup_counts[taker] += is_paused ? 1 : 0;
-      }
+    for (PausedThread* thread : paused) {
+      if (!is_paused || thread->taker.is_still_paused()) continue;
+      if (!thread->taker.user_registers) ++thread->wakeup_count;
       is_paused = false;
     }
     pause_count += is_paused ? 1 : 0;
-    for (SnapshotTaker* taker : paused) taker->advance_release();
-    for (SnapshotTaker* taker : paused) run_steps([&] { return taker->advance_release(); });
+    for (PausedThread* thread : paused) thread->taker.advance_release();
+    for (PausedThread* thread : paused) run_steps([&] { return thread->taker.advance_release(); });
     if (!status && status.error().code == ETIMEDOUT && attempt_deadline < deadline) continue;
     if (!status || (is_consistent && is_paused)) return status;
   }

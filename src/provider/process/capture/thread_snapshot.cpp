@@ -85,7 +85,7 @@ StepTask<Status> SnapshotTaker::take_snapshot() {
       timer_.reset();
     } else if (stop_) {
       // The caller's other tasks join the same tracer.
-      if (!options.awaits_wakeup) co_yield kImmediately;
+      if (!options.awaits_wakeup || options.interrupts_sleep) co_yield kImmediately;
       options.awaits_wakeup &= options.interrupts_sleep;
       while (stop_->poll_state() == ThreadStop::State::kWaiting && Clock::now() < attempt_deadline)
         co_yield stop_->get_next_poll_time();

@@ -33,7 +33,7 @@ struct CaptureOptions {
   bool traces_stopped_thread = false;
   // Waits briefly for a sleeping thread to run, and stops it then. Such a stop shares no tracer.
   bool awaits_wakeup = false;
-  // With `awaits_wakeup`, stops the thread without that wait.
+  // With `awaits_wakeup`, stops the thread without that wait, and can share a tracer.
   bool interrupts_sleep = false;
   bool has_concurrent_stops = false;  // Other tracers need the process's other threads meanwhile.
   bool forbids_stop = false;          // Fails with ECANCELED instead.
