@@ -40,3 +40,33 @@ One 32-core AMD EPYC VM, three runs, open plus read in ms. The last row is one r
 | `find` in a job of 512 ranks, on 16 and on 512 nodes | 639 and 772 | | |
 
 The job's ratio is 2.0-2.5. We attribute the rest to the two levels of relays. Open plus read of a whole job of 16,000 nodes took 80-86 ms, and 75-84 with 45240b1.
+
+## Without promises
+
+The design above gave a wrong answer: for up to 1 s, and for longer behind a silent relay, a `complete` result missed a second claim. No
+lease repairs that. A process starts without asking its node server, so a node that sends nothing after the call may have a claim that is
+older than the call. A `complete` open thus needs either a response from each node, or a launcher that rules the claim out.
+
+| option | outcome |
+| --- | --- |
+| A claim counts only from the node's next scan | Rejected. It renames the bug, and breaks "each open sees every process that started before it". |
+| The kernel's process events instead of scans | Rejected. The notice still races with the open, and a paused relay withholds it. |
+| Prune only where the launcher rules a second claim out | Exact, but it leaves Slurm and PyTorch with a full open for each job. |
+| **That, and for all other jobs a check that concurrent opens share** | Built. |
+
+`JobRanks::has_unique_name` holds for Intel MPI (a UUID), Flux (an ID that is never reused), PALS (an application ID) and workloads (whose
+parser refuses overlaps). It is narrower than `has_unique_ranks`. Slurm gives a requeued job its old name while ranks may run on a node that was set
+down. Open MPI and Hydra derive their names from a PID or a port, which a restarted launcher container has again.
+
+For the other jobs, `ClaimChecker` sends a batch of job names and ranks to all nodes. It keeps no state on them. One round trip runs at a time,
+and a call joins only the next one. So 1,000 jobs cost a node at most one small request for each round trip of the tree, instead of an open each. But such an open takes one to two round trips
+of the whole tree, and misses the target of twice its own session's time. Reads of an open descriptor ask only the group's nodes.
+
+The check only clears nodes. It skips stragglers and ends after 1 s, and the open asks each node that was not cleared under its own deadline. So the
+check needs no rule for the callers' different timeouts, and a hung node is named as before.
+
+The table of `JobLocator` is now only a hint, which an open corrects when it finds ranks elsewhere. The nodes' scans each second, their notices, and the
+expiry and incarnations of promises are gone.
+
+A first draft let a node compare its claims with those that it had last reported, which makes the request empty. It was wrong on paper: a survey
+that overlaps the check updates that reference, and the front end may not have its reply.

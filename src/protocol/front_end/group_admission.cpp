@@ -25,16 +25,16 @@ Path make_batch_path(Path path) {
 
 Counters GroupManager::get_counters() const {
   Counters counters = admission_.get_counters();
-  counters.emplace_back("pruned_opens", locator_.get_pruned_open_count());
+  std::ranges::move(locator_.get_counters(), std::back_inserter(counters));
   return counters;
 }
 
 AdmissionRequest GroupManager::make_admission_request(const Path& path, bool is_lookup) {
   const GroupOptions& options = path.options;
-  const auto nodes = options.needs_job_names() ? std::nullopt : locator_.find_nodes(path);
+  const auto location = options.needs_job_names() ? std::nullopt : locator_.locate_ranks(path);
   return {options.client_id, coordinator_.get_time() - options.lookup_duration, options.timeout,
           is_lookup || is_status_file(path),
-          nodes ? *nodes : select_targets(coordinator_.get_roster(), path)};
+          location ? location->nodes : select_targets(coordinator_.get_roster(), path)};
 }
 
 bool GroupManager::can_batch_open(const Path& path) {

@@ -107,7 +107,6 @@ GroupManager::GroupManager(Environment& environment, Coordinator& coordinator,
       first_reads_(coordinator, resources_) {
   coordinator.set_notice_handler([this](const EventNotice& notice) {
     for (auto& [handle, subscription] : subscriptions_) subscription.handle_notice(notice);
-    locator_.handle_notice(notice);
   });
 }
 

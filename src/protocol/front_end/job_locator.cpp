@@ -1,14 +1,12 @@
 #include "protocol/front_end/job_locator.h"
 
-#include "protocol/front_end/missing_nodes.h"
 #include "protocol/front_end/rank_selection.h"
 
 namespace tgfs {
 namespace {
 
-// The rest of kJobWatchDuration allows for clocks that differ in rate.
-constexpr Duration kWatchLifetime = kJobWatchDuration * 9 / 10;
-constexpr Duration kRenewalAge = kJobWatchDuration * 2 / 3;
+// A survey of all nodes finds all new jobs at once, and forgets those that have ended.
+constexpr Duration kMinFullSurveyInterval = std::chrono::seconds(60);
 constexpr Duration kMinSurveyInterval = std::chrono::milliseconds(500);
 constexpr Duration kSurveyTimeout = std::chrono::seconds(2);
 // Nodes whose claims exceed this are asked by every open.
@@ -28,44 +26,40 @@ bool JobLocator::is_worth_pruning(uint64_t node_count) const {
   return total_count > limits_.max_unpruned_node_count && 2 * node_count <= total_count;
 }
 
-void JobLocator::check_watches() {
-  if (watch_time_ && coordinator_.get_time() >= *watch_time_ + kWatchLifetime) {
-    watched_nodes_ = {};
-    watch_time_.reset();
+RangeSet JobLocator::find_claimants(const Path& path, const RangeSet& ranks) const {
+  const auto position = jobs_.find(find_job_name(path));
+  if (position == jobs_.end()) return {};
+  const Job& job = position->second;
+  if (path.components[kRankDepth].is_selector && !path.components[kRankDepth].names) return job.nodes;
+  std::vector<NodeId> claimants;
+  for (const Range& range : ranks.get_ranges()) {
+    for (const NodeRanks& claim : job.claims) {
+      if (claim.intersects(range)) claimants.push_back(claim.node);
+    }
   }
-  const Roster& roster = coordinator_.get_roster();
-  if (std::exchange(plan_number_, roster.get_plan_number()) == roster.get_plan_number()) return;
-  RangeSet restarted_nodes;
-  for (NodeId node = 0; node < incarnations_.size(); ++node) {
-    if (roster.get_entries()[node].identity.incarnation != incarnations_[node]) restarted_nodes.insert(node);
-  }
-  watched_nodes_ -= restarted_nodes;
-  changed_nodes_ |= restarted_nodes;
+  std::ranges::sort(claimants);
+  RangeSet nodes;
+  for (const NodeId node : claimants) nodes.insert(node);
+  return nodes;
 }
 
-std::optional<RangeSet> JobLocator::find_nodes(const Path& path) {
+std::optional<JobLocation> JobLocator::locate_ranks(const Path& path) const {
   const auto position = jobs_.find(find_job_name(path));
   if (position == jobs_.end()) return std::nullopt;
-  const Job& job = position->second;
-  const auto ranks = find_selected_ranks(path);
+  const auto& [name, job] = *position;
+  auto ranks = find_selected_ranks(path);
   if (!ranks || !(*ranks & job.absent_ranks).empty()) return std::nullopt;
-  check_watches();
-  RangeSet nodes;
-  if (path.components[kRankDepth].is_selector && !path.components[kRankDepth].names) {
-    nodes = job.nodes;
-  } else {
-    std::vector<NodeId> claimants;
-    for (const Range& range : ranks->get_ranges()) {
-      for (const NodeRanks& claim : job.claims) {
-        if (claim.intersects(range)) claimants.push_back(claim.node);
-      }
-    }
-    std::ranges::sort(claimants);
-    for (const NodeId node : claimants) nodes.insert(node);
-  }
   const Roster& roster = coordinator_.get_roster();
-  nodes = (nodes | (roster.get_nodes() - watched_nodes_) | roster.get_failed_daemons()) & roster.get_nodes();
-  return is_worth_pruning(nodes.size()) ? std::optional(std::move(nodes)) : std::nullopt;
+  JobLocation location{find_claimants(path, *ranks) & roster.get_nodes()};
+  if (location.nodes.empty()) return std::nullopt;
+  location.nodes |= roster.get_nodes() - (surveyed_nodes_ - roster.get_failed_daemons());
+  if (!is_worth_pruning(location.nodes.size())) return std::nullopt;
+  if (!job.has_unique_name) location.check = {name, std::move(*ranks)};
+  return location;
+}
+
+Counters JobLocator::get_counters() const {
+  return {{"pruned_opens", pruned_open_count_}, {"claim_checks", checker_.get_round_trip_count()}};
 }
 
 void JobLocator::record_absent_ranks(const Path& path, const RangeSet& absent_ranks) {
@@ -77,64 +71,50 @@ void JobLocator::record_absent_ranks(const Path& path, const RangeSet& absent_ra
     ranks = RangeSet::from_range(ranks.front(), ranks.get_ranges().back().end);
 }
 
-void JobLocator::handle_notice(const EventNotice& notice) {
-  const auto group = std::ranges::find(notice.groups, kJobWatchNoticeId, &EventNotice::Group::id);
-  if (group == notice.groups.end()) return;
-  watched_nodes_ -= group->nodes;
-  changed_nodes_ |= group->nodes;
-}
-
-void JobLocator::renew_watches(uint64_t node_count) {
-  const TimePoint now = coordinator_.get_time();
-  if (!is_worth_pruning(node_count) || now < next_survey_time_) return;
-  check_watches();
+void JobLocator::record_nodes(const Path& path, const RangeSet& nodes) {
+  if (!is_worth_pruning(nodes.size())) return;
   const Roster& roster = coordinator_.get_roster();
-  if (!watch_time_ || now >= *watch_time_ + kRenewalAge) return start_survey(roster.get_nodes());
-  const RangeSet unknown_nodes = roster.get_nodes() - watched_nodes_ - roster.get_failed_daemons();
-  if (!unknown_nodes.empty() && claim_bytes_ < kMaxClaimBytes) start_survey(unknown_nodes);
+  if (const RangeSet claimants = find_claimants(path, find_selected_ranks(path).value());
+      !claimants.includes(nodes))
+    stale_nodes_ |= claimants | nodes;
+  const TimePoint now = coordinator_.get_time();
+  if (now < next_survey_time_) return;
+  RangeSet targets = std::exchange(stale_nodes_, {});
+  if (claim_bytes_ < kMaxClaimBytes) targets |= roster.get_nodes() - surveyed_nodes_;
+  targets = (targets & roster.get_nodes()) - roster.get_failed_daemons();
+  if (targets.empty()) return;
+  if (now < next_full_survey_time_) return start_survey(targets);
+  next_full_survey_time_ = now + kMinFullSurveyInterval;
+  start_survey(roster.get_nodes());
 }
 
 // One round trip serves all jobs.
 void JobLocator::start_survey(const RangeSet& targets) {
-  const Roster& roster = coordinator_.get_roster();
-  const TimePoint start_time = coordinator_.get_time();
   next_survey_time_ = kNever;
-  changed_nodes_ = {};
-  incarnations_.resize(roster.get_entries().size());
-  targets.for_each(
-      [&](uint64_t node) { incarnations_[node] = roster.get_entries()[node].identity.incarnation; });
-  if (!watch_time_) watch_time_ = start_time;
   const uint64_t number = coordinator_.begin_operation();
-  auto finish_survey = [this, number, targets, start_time](const Coverage& coverage) {
+  auto finish_survey = [this, number](const Coverage& /*coverage*/) {
     coordinator_.end_operation(number);
-    // Such a node may have begun a new watch, from claims that have not arrived.
-    watched_nodes_ -= targets - find_answering_nodes(coverage);
-    if (targets.includes(watched_nodes_)) watch_time_ = start_time;
-    if (!watch_time_) watched_nodes_ = {};
-    erase_claims(RangeSet::from_range(0, incarnations_.size()) - watched_nodes_);
     std::erase_if(jobs_, [](const auto& job) { return job.second.claims.empty(); });
     next_survey_time_ = coordinator_.get_time() + kMinSurveyInterval;
   };
   coordinator_.start_exchange({.operation_number = number,
-                               .body = JobWatchOperation{},
+                               .body = ClaimSurveyOperation{},
                                .targets = targets,
                                .deadlines = coordinator_.compute_deadlines(kSurveyTimeout),
                                .on_covered_state = std::bind_front(&JobLocator::add_claims, this),
                                .on_done = std::move(finish_survey)});
 }
 
-// Invariant: a notice that arrives during a survey outlasts it, because the change may follow the node's
-// reply.
 Status JobLocator::add_claims(const RangeSet& nodes, std::string_view state) {
-  watched_nodes_ -= nodes;
+  surveyed_nodes_ -= nodes;
   erase_claims(nodes);
-  RangeSet known_nodes;
-  Status status = catch_decode_error([&]() -> Status {
+  return catch_decode_error([&]() -> Status {
     for (ByteReader reader(state); reader.get_remaining_size() > 0 && claim_bytes_ < kMaxClaimBytes;) {
       NodeClaims record;
       reader.read(record);
       if (!nodes.contains(record.node)) throw DecodeError("claims of another node");
-      for (const auto& [name, runs] : record.jobs) {
+      for (const auto& [claims, has_unique_name] : record.jobs) {
+        const auto& [name, runs] = claims;
         const auto [position, is_new] = jobs_.try_emplace(name);
         Job& job = position->second;
         for (const ClaimRun& run : runs) {
@@ -142,14 +122,13 @@ Status JobLocator::add_claims(const RangeSet& nodes, std::string_view state) {
                                 std::max(run.stride, 1U)});
         }
         job.nodes.insert(record.node);
+        job.has_unique_name &= has_unique_name;
         claim_bytes_ += runs.size() * sizeof(NodeRanks) + (is_new ? sizeof(Job) + name.size() : 0);
       }
-      known_nodes.insert(record.node);
+      surveyed_nodes_.insert(record.node);
     }
     return {};
   });
-  watched_nodes_ |= known_nodes - changed_nodes_;
-  return status;
 }
 
 void JobLocator::erase_claims(const RangeSet& nodes) {

@@ -169,6 +169,13 @@ uint64_t MembershipBuilder::count_nodes() const {
                                [](const NodeRuns& entry) { return uint64_t{entry.node_count}; });
 }
 
+RangeSet MembershipBuilder::list_nodes() const {
+  RangeSet nodes;
+  for (const NodeRuns& entry : nodes_)
+    nodes.insert_range(entry.node, uint64_t{entry.node} + entry.node_count);
+  return nodes;
+}
+
 RangeSet MembershipBuilder::find_absent_ranks(const std::string& job_name, RangeSet ranks) const {
   // An alias may name another job on another node, and an ambiguity ends only with the answers of all its
   // nodes.

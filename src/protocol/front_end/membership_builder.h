@@ -41,6 +41,7 @@ class MembershipBuilder {
   }
   // Returns the number of nodes that have members.
   uint64_t count_nodes() const;
+  RangeSet list_nodes() const;
   bool has_excluded_match() const { return !excluded_.empty(); }
   // Appends the nodes that have failed, but have sent a record for their claims. Its cause has no names.
   void append_node_failures(std::vector<Failure>& failures) const;

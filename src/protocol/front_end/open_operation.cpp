@@ -134,7 +134,7 @@ void update_locator(JobLocator& locator, const OpenContext& context) {
   if (!context.builder || !locator.is_worth_pruning(context.builder->count_nodes())) return;
   const RangeSet absent_ranks = context.pruned_node_count > 0 ? RangeSet() : find_absent_ranks(context);
   locator.record_absent_ranks(context.path, absent_ranks);
-  if (absent_ranks.empty()) locator.renew_watches(context.builder->count_nodes());
+  if (absent_ranks.empty()) locator.record_nodes(context.path, context.builder->list_nodes());
 }
 
 }  // namespace
@@ -187,19 +187,19 @@ void start_open(Coordinator& coordinator, JobHistory& history, const OpenParamet
   // A group that takes writes, as one of directories does, relies on no earlier answer.
   const bool may_prune = locator != nullptr && mode.value_or(OpenMode::kRead) == OpenMode::kRead &&
                          !path.options.needs_job_names();
-  const auto nodes = may_prune ? locator->find_nodes(path) : std::nullopt;
-  if (!nodes) {
+  const auto location = may_prune ? locator->locate_ranks(path) : std::nullopt;
+  if (!location) {
     coordinator.start_exchange(std::move(open));
     return;
   }
-  // Invariant: a rank is absent only by the answer of every node, so a new one is found at once.
-  start_pruned_exchange(coordinator, std::move(open), *nodes, [context, locator, nodes = *nodes] {
-    if (!find_absent_ranks(*context).empty()) return false;
-    context->pruned_node_count = context->targets.size() - nodes.size();
-    context->targets = nodes;
-    locator->count_pruned_open();
-    return true;
-  });
+  start_pruned_exchange(coordinator, *locator, *location, std::move(open),
+                        {.has_all_ranks = [context] { return find_absent_ranks(*context).empty(); },
+                         .on_pruned =
+                             [context, locator](const RangeSet& unasked_nodes) {
+                               context->pruned_node_count = unasked_nodes.size();
+                               context->targets -= unasked_nodes;
+                               locator->count_pruned_open();
+                             }});
 }
 
 }  // namespace tgfs

@@ -308,7 +308,7 @@ void PathLookup::query_status(const Path& path, const Path& node_path, const Ran
     if (!answer) return on_done(forward_error(answer));
     if (hints_.size() >= kMaxHintCount) hints_.clear();
     hints_[key] = answer->entries.front().node;
-    if (is_rank) locator_.renew_watches(/*node_count=*/1);
+    if (is_rank) locator_.record_nodes(path, RangeSet::from_value(answer->entries.front().node));
     on_done(combine_statuses(path, answer->entries, answer->undecided));
   };
   const Deadlines deadlines =
@@ -320,20 +320,22 @@ void PathLookup::query_status(const Path& path, const Path& node_path, const Ran
   const auto hint = hints_.find(key);
   const uint64_t first_node =
       hint != hints_.end() && live_targets.contains(hint->second) ? hint->second : live_targets.front();
-  const RangeSet rank_nodes =
-      is_rank ? locator_.find_nodes(path).value_or(RangeSet()) & live_targets : RangeSet();
-  const bool is_located = !rank_nodes.empty();
-  query_nodes(
-      path, node_path, false, is_located ? rank_nodes : RangeSet::from_value(first_node),
-      coordinator_.compute_deadlines(std::min(kHintTimeout, path.options.timeout / 4)), members,
-      [this, path, node_path, targets, deadlines, members, is_located, report_status](Result<Answer> answer) {
-        // Invariant: a hint can save a round trip, but cannot change the answer. One node cannot
-        // prove that a path is absent, or that no other node has the file, unless the others have promised
-        // it.
-        if (answer && (is_located || is_conclusive(path, answer->entries)))
-          return report_status(std::move(answer));
-        query_nodes(path, node_path, false, targets, deadlines, members, report_status);
-      });
+  auto location = is_rank ? locator_.locate_ranks(path) : std::nullopt;
+  if (location) location->nodes = location->nodes & live_targets;
+  if (location && location->nodes.empty()) location.reset();
+  const auto ask_all_nodes = [this, path, node_path, targets, deadlines, members, report_status] {
+    query_nodes(path, node_path, false, targets, deadlines, members, report_status);
+  };
+  // Invariant: a hint can save a round trip, but cannot change the answer. One node cannot prove that a path
+  // is absent, or that no other node has the file, unless the job's launcher rules that out.
+  const auto check_answer = [path, ask_all_nodes, report_status,
+                             is_unique = location && !location->check](Result<Answer> answer) {
+    answer && (is_unique || is_conclusive(path, answer->entries)) ? report_status(std::move(answer))
+                                                                  : ask_all_nodes();
+  };
+  query_nodes(path, node_path, false, location ? location->nodes : RangeSet::from_value(first_node),
+              coordinator_.compute_deadlines(std::min(kHintTimeout, path.options.timeout / 4)), members,
+              check_answer);
 }
 
 void PathLookup::list_directory(const Path& path, Callback<Listing> on_done) {

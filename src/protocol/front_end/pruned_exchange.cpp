@@ -5,49 +5,74 @@
 namespace tgfs {
 namespace {
 
-struct PrunedExchange {
+struct PrunedExchange : std::enable_shared_from_this<PrunedExchange> {
+  PrunedExchange(Coordinator& own_coordinator, Exchange exchange, PruningHandlers own_handlers)
+      : coordinator(own_coordinator), open(std::move(exchange)), handlers(std::move(own_handlers)) {}
+
+  void ask_nodes(const RangeSet& nodes) {
+    if (nodes.empty()) return;
+    Exchange exchange = open;
+    exchange.targets = nodes;
+    unasked_nodes -= nodes;
+    if (auto& first_read = std::get<OpenOperation>(exchange.body).first_read)
+      first_read->budget -= coordinator.get_time() - start_time;
+    exchange.on_done = [self = shared_from_this()](Coverage part) {
+      add_coverage(self->coverage, std::move(part), self->open.targets);
+      --self->pending_count;
+      self->continue_open();
+    };
+    ++pending_count;
+    coordinator.start_exchange(std::move(exchange));
+  }
+
+  void finish_check(const RangeSet& cleared_nodes) {
+    if (!std::exchange(is_checking, false)) return;
+    ask_nodes(unasked_nodes - cleared_nodes);
+    continue_open();
+  }
+
+  void ask_all_nodes() {
+    is_checking = false;
+    ask_nodes(RangeSet(unasked_nodes));
+    continue_open();
+  }
+
+  // Invariant: a rank is absent only by the response of every node, so a new one is found at once.
+  void continue_open() {
+    if (pending_count > 0) return;
+    if (!unasked_nodes.empty() && !coverage.violation && !handlers.has_all_ranks()) return ask_all_nodes();
+    if (is_checking) return;
+    coordinator.cancel_timer(timer);
+    if (!unasked_nodes.empty()) handlers.on_pruned(unasked_nodes);
+    // A pending check keeps this object, but not what the handlers hold.
+    handlers = {};
+    std::exchange(open, {}).on_done(std::move(coverage));
+  }
+
   Coordinator& coordinator;
-  Exchange open;  // Its targets are those that have not been asked.
-  RangeSet all_targets;
-  TimePoint start_time;
+  Exchange open;
+  PruningHandlers handlers;
+  RangeSet unasked_nodes = open.targets;
+  TimePoint start_time = coordinator.get_time();
   Coverage coverage;
   size_t pending_count = 0;
+  bool is_checking = false;
   Coordinator::TimerId timer;
-  std::function<bool()> is_sufficient;
 };
-
-void ask_nodes(const std::shared_ptr<PrunedExchange>& pruned, RangeSet nodes) {
-  Exchange exchange = pruned->open;
-  pruned->open.targets -= nodes;
-  exchange.targets = std::move(nodes);
-  if (auto& first_read = std::get<OpenOperation>(exchange.body).first_read)
-    first_read->budget -= pruned->coordinator.get_time() - pruned->start_time;
-  exchange.on_done = [pruned](Coverage part) {
-    pruned->coordinator.cancel_timer(pruned->timer);
-    add_coverage(pruned->coverage, std::move(part), pruned->all_targets);
-    if (--pruned->pending_count > 0) return;
-    if (!pruned->open.targets.empty() && !pruned->coverage.violation && !pruned->is_sufficient())
-      return ask_nodes(pruned, pruned->open.targets);
-    pruned->open.on_done(std::move(pruned->coverage));
-  };
-  ++pruned->pending_count;
-  pruned->coordinator.start_exchange(std::move(exchange));
-}
 
 }  // namespace
 
-void start_pruned_exchange(Coordinator& coordinator, Exchange open, const RangeSet& first_nodes,
-                           std::function<bool()> is_sufficient) {
-  const TimePoint now = coordinator.get_time();
-  const auto pruned =
-      std::make_shared<PrunedExchange>(PrunedExchange{.coordinator = coordinator,
-                                                      .open = std::move(open),
-                                                      .start_time = now,
-                                                      .is_sufficient = std::move(is_sufficient)});
-  pruned->all_targets = pruned->open.targets;
+void start_pruned_exchange(Coordinator& coordinator, JobLocator& locator, const JobLocation& location,
+                           Exchange open, PruningHandlers handlers) {
+  const auto pruned = std::make_shared<PrunedExchange>(coordinator, std::move(open), std::move(handlers));
+  const TimePoint now = pruned->start_time;
   pruned->timer = coordinator.start_timer(now + (pruned->open.deadlines.end - now) / 3,
-                                          [pruned] { ask_nodes(pruned, pruned->open.targets); });
-  ask_nodes(pruned, first_nodes);
+                                          [pruned] { pruned->ask_all_nodes(); });
+  pruned->is_checking = location.check.has_value();
+  pruned->ask_nodes(location.nodes);
+  if (location.check)
+    locator.get_checker().check_claims(*location.check,
+                                       std::bind_front(&PrunedExchange::finish_check, pruned));
 }
 
 }  // namespace tgfs

@@ -45,10 +45,7 @@ NodeServer::NodeServer(Environment& environment, DaemonConfig config, EntryPoint
       resolver_(environment, [this] { update_wakeup(); }),
       queries_(environment, scheduler_, resolver_, std::bind_front(&NodeServer::list_parents, this),
                [this] { update_wakeup(); }),
-      job_watcher_(scheduler_, root,
-                   [this](NodeId node) {
-                     send_to_parents(EventNotice{{{kJobWatchNoticeId, RangeSet::from_value(node)}}});
-                   }),
+      claims_(scheduler_, root, *this),
       runner_(scheduler_,
               {environment, *this, queries_, get_config().budget,
                FilterJobs(environment, [this] { update_wakeup(); })},
@@ -108,8 +105,10 @@ void NodeServer::start_operation(const OperationContext& context, OperationBody&
                                       });
         } else if constexpr (std::is_same_v<Body, EventsOperation>) {
           finish_operation(context, runner_.take_events(context, std::move(operation.files), events_));
-        } else if constexpr (std::is_same_v<Body, JobWatchOperation>) {
-          job_watcher_.start_watch(context, get_environment().get_time(), *this);
+        } else if constexpr (std::is_same_v<Body, ClaimSurveyOperation>) {
+          claims_.survey_claims(context);
+        } else if constexpr (std::is_same_v<Body, ClaimCheckOperation>) {
+          claims_.check_claims(context, std::move(operation));
         } else if constexpr (!std::is_same_v<Body, FetchOperation> &&
                              !std::is_same_v<Body, HealthCheckOperation> &&
                              !std::is_same_v<Body, ShutdownOperation>) {
@@ -223,7 +222,6 @@ std::vector<QuerySource> NodeServer::list_parents(uint64_t operation_number) con
 void NodeServer::run_timers() {
   scheduler_.advance_time();
   resolver_.advance_time();
-  job_watcher_.advance_time(get_environment().get_time());
   for (const auto& [id, entry] : ledger_) {
     if (entry.hold_deadline.value_or(kNever) <= get_environment().get_time()) reply_to_waiting_attempts(id);
   }
@@ -232,8 +230,8 @@ void NodeServer::run_timers() {
 TimePoint NodeServer::finish_event() {
   runner_.release_idle_resources(get_environment().get_time());
   const TimePoint query_deadline = queries_.finish_event();  // It may give the scheduler more calls.
-  TimePoint wakeup = std::min({query_deadline, scheduler_.get_wakeup(), resolver_.get_wakeup(),
-                               events_.finish_event(), job_watcher_.get_wakeup()});
+  TimePoint wakeup =
+      std::min({query_deadline, scheduler_.get_wakeup(), resolver_.get_wakeup(), events_.finish_event()});
   for (const auto& [id, entry] : ledger_) wakeup = std::min(wakeup, entry.hold_deadline.value_or(kNever));
   return wakeup;
 }

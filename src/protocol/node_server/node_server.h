@@ -5,7 +5,7 @@
 #include <map>
 #include <vector>
 
-#include "protocol/node_server/job_watcher.h"
+#include "protocol/node_server/claim_scans.h"
 #include "protocol/node_server/operation_runner.h"
 #include "protocol/node_server/query_client.h"
 #include "protocol/node_server/write_record.h"
@@ -62,7 +62,7 @@ class NodeServer final : public ChildDaemon, private NodeResultHandler {
   CallScheduler scheduler_;
   QueryResolver resolver_;
   QueryClient queries_;
-  JobWatcher job_watcher_;
+  ClaimScanner claims_;
   OperationRunner runner_;
   EventServer events_;
   std::function<Result<std::vector<std::string>>(StopPolicy)> end_stops_;

@@ -15,7 +15,7 @@
 #include "base/sets/member_table.h"
 #include "base/sets/name_run.h"
 #include "base/sets/range_set.h"
-#include "protocol/overlay/job_watch.h"
+#include "protocol/overlay/claim_operations.h"
 #include "protocol/overlay/query_messages.h"
 #include "protocol/overlay/rank_record.h"
 
@@ -246,7 +246,7 @@ struct EventsOperation {
 
 using OperationBody = std::variant<LookupOperation, OpenOperation, ReadOperation, WriteOperation,
                                    FetchOperation, ShutdownOperation, ResolveOperation, HealthCheckOperation,
-                                   PinOperation, EventsOperation, JobWatchOperation>;
+                                   PinOperation, EventsOperation, ClaimSurveyOperation, ClaimCheckOperation>;
 
 struct Operation {
   SessionState session;

@@ -44,6 +44,8 @@ struct JobRanks {
   PrunedNames pruned_ranks;  // These are not missing.
   // Its launcher starts each rank once, under a name that no other job has, so no other node claims these.
   bool has_unique_ranks = false;
+  // Nor does a later run of the job get the name, while ranks of this one may be left on a lost node.
+  bool has_unique_name = false;
 };
 
 // Gets the next part of a content, and the size that all parts together are expected to have. Returns whether

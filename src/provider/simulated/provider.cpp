@@ -254,7 +254,8 @@ class JobDirectory final : public ProcessIndex<&SimulatedProcess::get_rank> {
     return JobRanks{.size = get_job().job->rank_count,
                     .version = uint64_t{1} + get_job().exited_process_count,
                     .name = get_job().name,
-                    .has_unique_ranks = true};
+                    .has_unique_ranks = true,
+                    .has_unique_name = true};
   }
 };
 

@@ -1,6 +1,6 @@
 #!/bin/bash
-# In a session of 34 real nodes, reads of a job ask only its two nodes. They still find a rank that has moved at once, and a
-# second claim after the scan of its node, without any other read that asks that node.
+# In a session of 34 real nodes, reads of a job open it only on its two nodes. They still find a rank that has moved, and a
+# second claim, at once.
 # user: root
 # packages: procps
 . "$CASE_COMMON"
@@ -38,7 +38,7 @@ expect_output n20
 
 wait_until is_read_pruned
 start_torch_process n30 0 604
-is_rank_ambiguous() { read_nodes; has_output ENOTUNIQ; }
-# The nodes' watches are not renewed for 40 s.
-poll_until 20 is_rank_ambiguous || fail_case "the second claim was not seen: $output"
+wait_until has_process 604
+read_nodes
+expect_output ENOTUNIQ
 expect_output '^missing_members: 0$'

@@ -11,6 +11,7 @@ class PruningTest : public RaceTest {
  protected:
   PruningTest() : RaceTest({.max_unpruned_node_count = 1}) {}
 
+  void make_job_name_unique() { model_.job_ranks.has_unique_ranks = model_.job_ranks.has_unique_name = true; }
   // The open starts the survey.
   void locate_ranks(const GroupSpec& spec = kTwoRanks) {
     recorder_.close_group(open_group(spec));
@@ -24,6 +25,7 @@ class PruningTest : public RaceTest {
 };
 
 TEST_F(PruningTest, OpenAsksOnlyTheNodesOfItsRanks) {
+  make_job_name_unique();
   locate_ranks();
   pause_daemon(kOtherNode);
   const Operation& open = recorder_.open_group(kTwoRanks);
@@ -34,6 +36,7 @@ TEST_F(PruningTest, OpenAsksOnlyTheNodesOfItsRanks) {
 }
 
 TEST_F(PruningTest, OpenOfAllRanksAsksOnlyTheNodesOfTheJob) {
+  make_job_name_unique();
   for (uint32_t rank = 4; rank < 16; ++rank) model_.spawn_process(rank % 2, rank);
   locate_ranks({.file = "stack"});
   pause_daemon(kOtherNode);
@@ -64,10 +67,9 @@ TEST_F(PruningTest, FailedNodeIsNamedAlthoughItHasNoSelectedRank) {
   EXPECT_EQ(get_counter("pruned_opens"), 1);
 }
 
-TEST_F(PruningTest, SecondClaimIsSeenAfterOneScan) {
+TEST_F(PruningTest, SecondClaimIsSeenAtOnce) {
   locate_ranks();
   add_second_claim();
-  scheduler_.run_for(kJobScanInterval + 20ms);
   EXPECT_EQ(get_undecided(open_group(kTwoRanks)).missing_members.names, "2");
 }
 
@@ -77,11 +79,10 @@ TEST_F(PruningTest, SecondClaimIsSeenAtOnceByAnOpenForWriting) {
   EXPECT_EQ(get_undecided(open_group({.ranks = {2, 4}})).missing_members.names, "2");
 }
 
-TEST_F(PruningTest, SecondClaimIsSeenAfterTheLossOfItsNotice) {
+TEST_F(PruningTest, SecondClaimIsSeenBehindASilentRelay) {
   locate_ranks();
   cluster_.crash_daemon(cluster_.get_parent_host(kOtherNode), /*should_notify_peers=*/false);
   add_second_claim();
-  scheduler_.run_for(5s);
   EXPECT_EQ(get_undecided(open_group(kTwoRanks)).missing_members.names, "2");
 }
 
@@ -93,14 +94,58 @@ TEST_F(PruningTest, RestartedNodeIsAsked) {
   EXPECT_EQ(get_undecided(open_group(kTwoRanks)).missing_members.names, "2");
 }
 
-TEST_F(PruningTest, NodeIsAskedAfterTheEndOfItsWatch) {
+TEST_F(PruningTest, HungNodeThatMayHaveASecondClaimIsNamed) {
   locate_ranks();
-  scheduler_.run_for(kJobWatchDuration + 2 * kJobScanInterval);
+  pause_daemon(kOtherNode);
+  EXPECT_EQ(get_undecided(open_group(kTwoRanks)).missing_nodes.names, "sim6");
+}
+
+TEST_F(PruningTest, OpenJoinsNoCheckThatHasStarted) {
+  locate_ranks();
+  pause_daemon(kNode0);  // It prolongs the check of the first open.
+  recorder_.open_group({.file = "stack", .ranks = {2, 5}});
+  scheduler_.run_for(100ms);
   add_second_claim();
+  resume_daemon(kNode0);
   EXPECT_EQ(get_undecided(open_group(kTwoRanks)).missing_members.names, "2");
 }
 
-TEST_F(PruningTest, OpensStayPrunedThroughChangesAndRenewals) {
+TEST_F(PruningTest, ConcurrentOpensShareTheirChecks) {
+  locate_ranks();
+  std::vector<const Operation*> opens;
+  for (uint32_t rank = 0; rank < 16; ++rank)
+    opens.push_back(&recorder_.open_group({.file = "stack", .ranks = {rank, rank + 1}}));
+  for (const Operation* open : opens) EXPECT_TRUE(get_undecided(*wait_for_result(*open).group).empty());
+  EXPECT_EQ(get_counter("pruned_opens"), 16);
+  EXPECT_EQ(get_counter("claim_checks"), 2);
+}
+
+// Each claim appears at a random time among concurrent opens, and often beside a paused daemon.
+TEST_F(PruningTest, NoCompleteOpenMissesAnEarlierClaim) {
+  for (int round = 0; round < 300; ++round) {
+    model_.extra_claims.clear();
+    cluster_.wait_until_healthy(30s);
+    recorder_.close_group(open_group(kTwoRanks));  // It ends the ambiguity of the previous round.
+    locate_ranks();
+    const HostIndex host = 1 + scheduler_.draw_below(kOtherNode + 1);
+    const bool has_pause = scheduler_.draw_percent(50);
+    if (has_pause) {
+      pause_daemon(host);
+      scheduler_.schedule_after(scheduler_.draw_duration(1ms, 2s), [this, host] { resume_daemon(host); });
+    }
+    const Operation& earlier_open = recorder_.open_group({.file = "stack", .ranks = {2, 5}});
+    scheduler_.run_for(scheduler_.draw_duration(10us, 500ms));
+    add_second_claim();
+    const Undecided undecided = get_undecided(open_group(kTwoRanks));
+    ASSERT_EQ(undecided.missing_members.names, "2") << "round " << round;
+    wait_for_result(earlier_open);
+    scheduler_.run_for(2s);
+  }
+  EXPECT_GT(get_counter("pruned_opens"), 100);
+}
+
+TEST_F(PruningTest, OpensStayPrunedThroughChanges) {
+  make_job_name_unique();
   locate_ranks();
   for (uint32_t index = 1; index <= 50; ++index) {
     model_.spawn_process(/*node=*/6 + index % 2, /*rank=*/15);

@@ -81,7 +81,8 @@ RunResult run_seed(uint64_t seed, bool is_tracing, bool has_overload) {
   if (has_overload)
     options.load_limits = {scheduler.draw_one<uint64_t>({1, 32}), scheduler.draw_below(3), 1, 1, 1};
   Cluster cluster(scheduler, options);
-  cluster.get_model().job_ranks.has_unique_ranks = has_overload && scheduler.draw_percent(50);
+  JobRanks& job = cluster.get_model().job_ranks;
+  job.has_unique_name = job.has_unique_ranks = has_overload && scheduler.draw_percent(50);
   Recorder recorder(scheduler, cluster);
   recorder.get_history().has_overload = has_overload;
   FaultInjector injector(scheduler, cluster, recorder.get_history());
@@ -102,7 +103,8 @@ RunResult run_seed(uint64_t seed, bool is_tracing, bool has_overload) {
   RunResult result{scheduler.get_violation(), {{"events", scheduler.get_event_count()}}};
   if (has_overload && cluster.get_daemon(kFrontEndHost).is_alive()) {
     for (const auto& [name, count] : cluster.get_front_end().get_counters()) {
-      if (name.ends_with("_calls") || name == "pruned_opens") result.counts[name] = count;
+      if (name.ends_with("_calls") || name == "pruned_opens" || name == "claim_checks")
+        result.counts[name] = count;
     }
   }
   for (const Operation& operation : recorder.get_history().operations) {

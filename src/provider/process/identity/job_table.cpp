@@ -104,6 +104,13 @@ JobTable identify_jobs(const ProcessTree& tree, const JobTable& previous) {
     job->description.has_unique_ranks = std::ranges::all_of(job_tasks, [](const Task* task) {
       return task->claim.is_from_launcher && task->claim.launcher > Launcher::kTorch;
     });
+    // Slurm reuses the name of a requeued job. Open MPI and Hydra derive theirs from a PID or a port.
+    job->description.has_unique_name =
+        job->description.has_unique_ranks && std::ranges::all_of(job_tasks, [](const Task* task) {
+          const Launcher launcher = task->claim.launcher;
+          return launcher == Launcher::kIntelMpi || launcher == Launcher::kFlux ||
+                 launcher == Launcher::kPals;
+        });
     if (std::ranges::count(unnumbered_names, name) > 0) {
       job->description.absent_ranks.push_back({std::nullopt,
                                                {EAGAIN,
