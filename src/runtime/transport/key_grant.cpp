@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <functional>
 #include <numeric>
 
 #include "runtime/session/private_file.h"
@@ -81,6 +82,16 @@ Result<KeyPair> generate_key_pair() {
   if (!key || EVP_PKEY_get_raw_public_key(key.get(), pair.public_key.data(), &size) != 1)
     return make_error(EPROTO, "cannot generate an X25519 key");
   return pair;
+}
+
+Result<SessionKey> apply_key_mask(const SessionKey& key, const KeyPair& own_pair, const PublicKey& peer_key) {
+  const Result<SessionKey> secret = derive_shared_secret(own_pair.private_key, peer_key);
+  if (!secret) return secret;
+  SessionKey result{};
+  if (EVP_Digest(secret->data(), secret->size(), result.data(), nullptr, EVP_sha256(), nullptr) != 1)
+    return make_error(EPROTO, "cannot compute a SHA-256 digest");
+  std::ranges::transform(result, key, result.begin(), std::bit_xor());
+  return result;
 }
 
 // The file has the private key, then the public keys in ascending order.

@@ -24,6 +24,10 @@ struct KeyPair {
 
 Result<KeyPair> generate_key_pair();
 
+// Encrypts `key` for the owner of `peer_key`, who decrypts it with the same call. Each pair of key pairs must
+// serve only one message.
+Result<SessionKey> apply_key_mask(const SessionKey& key, const KeyPair& own_pair, const PublicKey& peer_key);
+
 // The grants hold until the file is removed.
 Status save_key_grants(const std::string& path, const KeyPair& launcher, std::vector<PublicKey> hosts);
 // Returns the PSK of `identity`, if it has a grant.

@@ -1,5 +1,8 @@
 #include "tgfs/launch/agent.h"
 
+#include <linux/capability.h>
+#include <sys/syscall.h>
+
 #include <csignal>
 #include <filesystem>
 #include <iostream>
@@ -13,8 +16,8 @@
 #include "tgfs/launch/daemon_start.h"
 #include "tgfs/launch/interruption.h"
 #include "tgfs/launch/job_end.h"
+#include "tgfs/launch/login_launcher.h"
 #include "tgfs/launch/session_processes.h"
-#include "tgfs/launch/ssh_launcher.h"
 #include "tgfs/launch/step_secret.h"
 #include "tgfsd/node_name_lock.h"
 
@@ -51,6 +54,14 @@ std::string get_host_id(const std::string& node_address) {
   return fmt::format("{} {} {} {}", trim_text(read_file("/proc/sys/kernel/random/boot_id").value_or("")),
                      std::filesystem::read_symlink("/proc/self/ns/pid", error).string(), geteuid(),
                      node_address.substr(0, node_address.rfind(':')));
+}
+
+// Root in a container lacks it by default.
+bool has_ptrace_capability() {
+  __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
+  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
+  return syscall(SYS_capget, &header, sets.data()) == 0 &&
+         (sets[0].effective & CAP_TO_MASK(CAP_SYS_PTRACE)) != 0;
 }
 
 // Replaces the relay that the agent above has chosen.
@@ -93,7 +104,7 @@ Status start_daemons(AgentRequest request) {
   std::optional<StartingDaemon> node;
   if (!request.node_arguments.empty())
     node = start_host_daemon(request, request.node_arguments, request.host);
-  if (Status launched = launch_with_ssh(request, print_report); !launched) return launched;
+  if (Status launched = launch_with_logins(request, print_report); !launched) return launched;
 
   const Result<std::string> address = node ? node->wait_until_ready(deadline) : "";
   if (!address && address.error().code == EINTR) return forward_error(address);
@@ -119,10 +130,10 @@ Status stop_daemons(const AgentRequest& request) {
     if (!status) report.error = status.error().message;
   }
   print_report(report);
-  return launch_with_ssh(request, print_report);
+  return launch_with_logins(request, print_report);
 }
 
-Result<AgentRequest> read_request(const std::optional<PublicKey>& key) {
+Result<AgentRequest> read_request(const PublicKey& key) {
   const std::string greeting = format_greeting(key);
   if (const Status written = write_output(step_secret ? sign_line(*step_secret, greeting) : greeting);
       !written)
@@ -138,6 +149,10 @@ Status run_request(const AgentRequest& request) {
   Status started = start_daemons(request);
   // Another agent may have replaced this one, and its daemons have the same tag.
   if (!started) std::ignore = end_own_session_processes(get_host_tag(request));
+  // Such launchers kill a command's descendants when it exits.
+  const bool is_held = request.is_for_srun() || request.remote.is_login_held;
+  if (std::vector<std::string> unresolved_paths; is_held && wait_for_children_or_job_end())
+    return end_session_on_host(get_host_tag(request), StopPolicy::kResumeProven, unresolved_paths);
   return started;
 }
 
@@ -154,11 +169,7 @@ Status run_slurm_task(AgentRequest request, const KeyPair& key_pair) {
   }
   request.key_text = format_key(*key);
   request.timeout = deadline - Clock::now();
-  Status started = run_request(request);
-  // Slurm kills a task's descendants when the task exits.
-  if (std::vector<std::string> unresolved_paths; wait_for_children_or_job_end())
-    return end_session_on_host(get_host_tag(request), StopPolicy::kResumeProven, unresolved_paths);
-  return started;
+  return run_request(request);
 }
 
 }  // namespace
@@ -168,17 +179,17 @@ Status run_agent() {
   const auto secret = take_step_secret();
   if (!secret) return forward_error(secret);
   step_secret = *secret;
-  const char* slurm_node_name = std::getenv("SLURMD_NODENAME");
-  const Result<KeyPair> key_pair = slurm_node_name != nullptr ? generate_key_pair() : KeyPair();
+  const Result<KeyPair> key_pair = generate_key_pair();
   if (!key_pair) return forward_error(key_pair);
-  Result<AgentRequest> request =
-      read_request(slurm_node_name != nullptr ? std::optional(key_pair->public_key) : std::nullopt);
+  Result<AgentRequest> request = read_request(key_pair->public_key);
   if (!request) return forward_error(request);
   if (!request->host.empty()) {
     catch_interruptions();
     catch_end_of_input();
-    return run_request(*request);
+    const Status unmasked = request->should_stop ? Status() : unmask_session_key(*request, *key_pair);
+    return unmasked.and_then([&] { return run_request(*request); });
   }
+  const char* slurm_node_name = std::getenv("SLURMD_NODENAME");
   if (slurm_node_name == nullptr) return make_error(EINVAL, "SLURMD_NODENAME is not set");
   request->host = slurm_node_name;
   std::signal(SIGPIPE, SIG_IGN);
@@ -189,9 +200,11 @@ std::string get_relay_name(const std::string& host) { return "relay-" + host; }
 
 std::string explain_ptrace_restriction() {
   const uint64_t scope = process::read_ptrace_scope();
-  if (scope == 0 || (scope != process::kNoAttachPtraceScope && geteuid() == 0)) return "";
+  if (scope == 0 || (scope != process::kNoAttachPtraceScope && has_ptrace_capability())) return "";
   if (scope == process::kRelationalPtraceScope && process::connect_to_anchor()) return "";
-  return process::explain_ptrace_scope(scope);
+  const bool lacks_capability = scope != process::kNoAttachPtraceScope && geteuid() == 0;
+  return process::explain_ptrace_scope(scope) +
+         (lacks_capability ? ", or give the container the capability SYS_PTRACE" : "");
 }
 
 }  // namespace tgfs

@@ -45,9 +45,25 @@ Duration get_relay_start_timeout(const AgentRequest& request) {
   return std::min<Duration>(request.timeout / 10, std::chrono::seconds(2));
 }
 
-std::string format_greeting(const std::optional<PublicKey>& key) {
-  if (!key) return fmt::format("{}{}\n", kGreetingPrefix, TGFS_VERSION);
-  return fmt::format("{}{}{}{}", kGreetingPrefix, TGFS_VERSION, kKeyPrefix, format_key(*key));
+Status mask_session_key(AgentRequest& request, const PublicKey& agent_key) {
+  const Result<KeyPair> pair = generate_key_pair();
+  if (!pair) return forward_error(pair);
+  request.launcher_key = format_key(pair->public_key);
+  return parse_key(request.key_text)
+      .and_then([&](const SessionKey& key) { return apply_key_mask(key, *pair, agent_key); })
+      .map([&](const SessionKey& key) { request.masked_key = format_key(key); });
+}
+
+Status unmask_session_key(AgentRequest& request, const KeyPair& agent_pair) {
+  const Result<PublicKey> launcher_key = parse_key(request.launcher_key);
+  if (!launcher_key) return forward_error(launcher_key);
+  return parse_key(request.masked_key)
+      .and_then([&](const SessionKey& key) { return apply_key_mask(key, agent_pair, *launcher_key); })
+      .map([&](const SessionKey& key) { request.key_text = format_key(key); });
+}
+
+std::string format_greeting(const PublicKey& key) {
+  return fmt::format("{}{}{}{}", kGreetingPrefix, TGFS_VERSION, kKeyPrefix, format_key(key));
 }
 
 std::string format_request(const AgentRequest& request) { return format_message(kRequestPrefix, request); }
@@ -85,8 +101,13 @@ std::optional<std::vector<std::string>> parse_relays(const std::string& line) {
 }
 
 std::string explain_launcher_output(const std::string& output, const RemoteSettings& remote) {
-  if (absl::StrContains(output, remote.tgfs_path)) {
-    return output + "; install tgfs at that path on every host, or give its path there with --remote-tgfs";
+  if (remote.tgfs_path.empty() && absl::StrContains(output, "executable file")) {
+    return output + "; without a shell, tgfs must be in the image or a volume, and --remote-tgfs its path";
+  }
+  if (!remote.tgfs_path.empty() && absl::StrContains(output, remote.tgfs_path)) {
+    return output +
+           "; install tgfs at that path on every host, give its path there with --remote-tgfs, or use "
+           "--copy-programs";
   }
   if (absl::StrContains(output, "Permission denied (") ||
       absl::StrContains(output, "Host key verification")) {

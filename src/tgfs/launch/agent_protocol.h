@@ -1,8 +1,8 @@
-// The messages between a launcher and `tgfs agent`, which ssh or srun runs once on each host.
+// The messages between a launcher and `tgfs agent`, which it runs once on each host.
 //
-// The agent prints a greeting with its version, reads one request from standard input, and prints a report
-// for each host. No user's text and no key is on the remote command line. Each message is one line with a
-// prefix, because login scripts write to the same stream.
+// The agent prints a greeting with its version and a public key, reads one request from standard input, and
+// prints a report for each host. No user's text and no key is on the remote command line. Each message is one
+// line with a prefix, because login scripts write to the same stream.
 //
 // Under srun, all agents start at once. Those with a relay print its address, and each agent reads a list of
 // such addresses before it starts its node server. Greetings and input have an HMAC (step_secret.h).
@@ -24,8 +24,9 @@ struct AgentRequest {
   bool should_stop = false;                            // Ends the session's daemons instead of starting them.
   StopPolicy stop_policy = StopPolicy::kLeaveStopped;  // With `should_stop`.
   std::string session_tag;
-  std::string key_text;      // Empty under srun, whose streams are not encrypted.
-  std::string launcher_key;  // Under srun: the public key for fetch_session_key.
+  std::string key_text;      // Never sent, because a launcher may record its streams.
+  std::string launcher_key;  // The public key for `masked_key`, or under srun for fetch_session_key.
+  std::string masked_key;    // Empty under srun, which sends each request to every host.
   std::string join_address;
   std::vector<std::string> node_arguments;  // Empty to start only relays.
   std::vector<std::string> relay_arguments;
@@ -33,12 +34,12 @@ struct AgentRequest {
   uint32_t fan_out = 0;
   Duration timeout{};
   std::string host;          // The agent's own host. Empty under srun, which tells each task its node.
-  HostList delegated_hosts;  // The hosts that the agent reaches with ssh.
+  HostList delegated_hosts;  // The hosts that the agent logs in to.
   HostList relay_hosts;
 
-  bool is_for_srun() const { return !launcher_key.empty(); }
+  bool is_for_srun() const { return !launcher_key.empty() && masked_key.empty(); }
 
-  TGFS_FIELDS(should_stop, stop_policy, session_tag, key_text, launcher_key, join_address, node_arguments,
+  TGFS_FIELDS(should_stop, stop_policy, session_tag, launcher_key, masked_key, join_address, node_arguments,
               relay_arguments, remote, fan_out, timeout, host, delegated_hosts, relay_hosts)
 };
 
@@ -65,8 +66,11 @@ Duration get_delegate_timeout(TimePoint deadline);
 // Returns the time after which daemons start without the relay through which they would join.
 Duration get_relay_start_timeout(const AgentRequest& request);
 
-// Under srun, a greeting ends with the agent's public key.
-std::string format_greeting(const std::optional<PublicKey>& key);
+// The first sets `launcher_key` and `masked_key` from `key_text`, and the second reverses that.
+Status mask_session_key(AgentRequest& request, const PublicKey& agent_key);
+Status unmask_session_key(AgentRequest& request, const KeyPair& agent_pair);
+
+std::string format_greeting(const PublicKey& key);
 std::string format_request(const AgentRequest& request);
 std::string format_report(const HostReport& report);
 std::string format_relays(const std::vector<std::string>& addresses);
@@ -78,7 +82,7 @@ std::optional<AgentRequest> parse_request(const std::string& line);
 std::optional<HostReport> parse_report(const std::string& line);
 std::optional<std::vector<std::string>> parse_relays(const std::string& line);
 
-// Adds the remedy to a known message of ssh, srun or the remote shell.
+// Adds the remedy to a known message of a launcher or the remote shell.
 std::string explain_launcher_output(const std::string& output, const RemoteSettings& remote);
 
 }  // namespace tgfs

@@ -21,7 +21,10 @@ std::vector<std::string_view> find_changed_options(const LaunchPlan& saved, cons
                                                    const std::vector<std::string>& given_options) {
   std::vector<std::string_view> options;
   if (requested.describes_cluster()) {
-    if (saved.remote.slurm_job != requested.remote.slurm_job) options.emplace_back("--slurm-job");
+    if (saved.remote.allocation != requested.remote.allocation) {
+      options.emplace_back(get_scheduler_option(
+          (requested.remote.has_allocation() ? requested : saved).remote.allocation.scheduler));
+    }
     if (saved.hosts != requested.hosts) options.emplace_back("--hosts");
     if (saved.workload != requested.workload) options.emplace_back("--simulate or --workload");
     if (options.empty() && saved.kind != requested.kind)
@@ -72,7 +75,7 @@ DaemonOptions make_daemon_options(const LaunchPlan& plan, DaemonMode mode) {
   if (mode == DaemonMode::kNode || mode == DaemonMode::kSimulation) {
     options.exports = plan.node.exports;
     options.views_text = plan.node.views_text;
-    options.slurm_job = plan.remote.slurm_job;
+    options.slurm_job = plan.remote.get_slurm_job();
   }
   if (mode == DaemonMode::kSimulation && plan.workload.file_digest.empty()) {
     options.simulated_node_count = plan.workload.node_count;

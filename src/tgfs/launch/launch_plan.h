@@ -8,6 +8,7 @@
 
 #include "base/common/codec.h"
 #include "runtime/session/session_directory.h"
+#include "tgfs/launch/allocation.h"
 #include "tgfsd/simulation_plan.h"
 
 namespace tgfs {
@@ -19,7 +20,7 @@ enum class SessionKind : uint8_t {
   kLocal,         // One node server for this host's processes.
   kSimulated,     // A simulated cluster on this host.
   kFrontEndOnly,  // The user starts the other daemons.
-  kSsh,
+  kLogin,         // One launcher command for each host, such as ssh.
   kSrun,
 };
 
@@ -44,14 +45,24 @@ struct WorkloadSettings {
 };
 
 struct RemoteSettings {
-  std::string tgfs_path;    // On the hosts.
+  std::string tgfs_path;    // On the hosts. Empty: the launcher copies the programs.
   std::string ssh_command;  // A shell command line, without the host.
-  std::string slurm_job;    // Empty: srun makes a new allocation.
-  // Empty unless `slurm_job` is heterogeneous. Then the hosts of each component, by its number.
+  // If set, replaces ssh: a shell command line with `{host}`, to which the remote command is appended.
+  std::string launcher_command;
+  HostTargets targets;
+  // The launcher may end a command's descendants with it, so both stay as long as the daemons.
+  bool is_login_held = false;
+  Allocation allocation;  // Without one, srun makes a new allocation.
+  // Empty unless the Slurm job is heterogeneous. Then the hosts of each component, by its number.
   std::vector<std::vector<std::string>> slurm_components;
 
+  bool has_allocation() const { return allocation.scheduler != Scheduler::kNone; }
+  std::string get_slurm_job() const { return allocation.scheduler == Scheduler::kSlurm ? allocation.id : ""; }
+  // Whether agents log in to further hosts.
+  bool has_login_tree() const { return launcher_command.empty() && !tgfs_path.empty(); }
+
   bool operator==(const RemoteSettings&) const = default;
-  TGFS_FIELDS(tgfs_path, ssh_command, slurm_job, slurm_components)
+  TGFS_FIELDS(tgfs_path, ssh_command, launcher_command, targets, is_login_held, allocation, slurm_components)
 };
 
 struct LaunchPlan {
@@ -72,7 +83,7 @@ struct LaunchPlan {
       workload_text;  // Saved in a file of its own, and null after `load_plan`.
 
   bool is_single_host() const { return kind == SessionKind::kLocal || kind == SessionKind::kSimulated; }
-  bool has_launcher() const { return kind == SessionKind::kSsh || kind == SessionKind::kSrun; }
+  bool has_launcher() const { return kind == SessionKind::kLogin || kind == SessionKind::kSrun; }
   // False for a plain `tgfs up`.
   bool describes_cluster() const { return kind != SessionKind::kLocal || node != NodeSettings{}; }
 

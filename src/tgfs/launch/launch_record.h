@@ -12,7 +12,7 @@ namespace tgfs {
 
 struct LaunchRecord {
   std::string session_tag;
-  std::string slurm_start_time;      // As SlurmJob::start_time.
+  std::string slurm_start_time;      // As RunningJob::start_time.
   std::vector<std::string> aliases;  // The hosts that `up` has taken out of the plan.
   std::string agent_tag;             // As AgentRequest::session_tag.
   // The node servers of a lost roster may have stopped processes on these.

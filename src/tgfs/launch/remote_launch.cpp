@@ -7,9 +7,9 @@
 #include "tgfs/command/progress_line.h"
 #include "tgfs/launch/agent.h"
 #include "tgfs/launch/launch_record.h"
+#include "tgfs/launch/login_launcher.h"
 #include "tgfs/launch/session_processes.h"
 #include "tgfs/launch/srun_launcher.h"
-#include "tgfs/launch/ssh_launcher.h"
 
 namespace tgfs {
 namespace {
@@ -40,8 +40,8 @@ struct LaunchOutcome {
 
 Status run_agents(const SessionDirectory& session, SessionKind kind, const AgentRequest& request,
                   const ReportHandler& on_report) {
-  return kind == SessionKind::kSsh ? launch_with_ssh(request, on_report)
-                                   : launch_with_srun(session, request, on_report);
+  return kind == SessionKind::kLogin ? launch_with_logins(request, on_report)
+                                     : launch_with_srun(session, request, on_report);
 }
 
 // Under ssh, the hosts that launch others run the relays. Where such a host was slow or offline, or the front
@@ -52,8 +52,8 @@ Status start_missing_relays(AgentRequest request, LaunchOutcome& outcome) {
   request.node_arguments.clear();
   request.delegated_hosts =
       choose_relay_hosts(outcome.hosts_without_relay, required_count - outcome.relay_count);
-  return launch_with_ssh(request,
-                         [&](const HostReport& report) { outcome.relay_count += report.has_relay ? 1 : 0; });
+  return launch_with_logins(
+      request, [&](const HostReport& report) { outcome.relay_count += report.has_relay ? 1 : 0; });
 }
 
 Result<LaunchOutcome> run_launcher(const SessionDirectory& session, const LaunchPlan& plan,
@@ -66,10 +66,11 @@ Result<LaunchOutcome> run_launcher(const SessionDirectory& session, const Launch
     options.key_file = "-";
     return format_daemon_arguments(options);
   };
-  const bool is_ssh = plan.kind == SessionKind::kSsh;
-  const size_t relay_count = is_ssh ? 0 : count_inner_vertices(plan.hosts.size(), plan.fan_out);
+  const bool has_logins = plan.kind == SessionKind::kLogin;
+  const size_t relay_count =
+      has_logins && plan.remote.has_login_tree() ? 0 : count_inner_vertices(plan.hosts.size(), plan.fan_out);
   const AgentRequest request{.session_tag = get_agent_tag(session),
-                             .key_text = is_ssh ? format_key(*key) : "",
+                             .key_text = format_key(*key),
                              .join_address = join_address,
                              .node_arguments = format_arguments(DaemonMode::kNode),
                              .relay_arguments = format_arguments(DaemonMode::kRelay),
@@ -86,7 +87,7 @@ Result<LaunchOutcome> run_launcher(const SessionDirectory& session, const Launch
                                    plan.hosts.size()));
   };
   Status launched = run_agents(session, plan.kind, request, on_report);
-  if (launched && is_ssh) launched = start_missing_relays(request, outcome);
+  if (launched && has_logins) launched = start_missing_relays(request, outcome);
   if (!launched) return forward_error(launched);
   return outcome;
 }

@@ -1,4 +1,4 @@
-// `tgfs down`, `tgfs remove`, and the hidden `tgfs agent` and `tgfs reap`.
+// `tgfs down`, `tgfs remove`, and the hidden `tgfs agent`, `tgfs reap` and `tgfs hold`.
 #include "client/admin_client.h"
 #include "tgfs/launch/agent.h"
 #include "tgfs/launch/commands.h"
@@ -82,6 +82,13 @@ void add_session_commands(CommandLine& command_line) {
       [arguments](const CommandContext& /*context*/) { return convert_status(run_reaper(*arguments)); });
   reap.group("")->add_option("COMMAND", *arguments)->required();
   reap.add_option("--tag", "Identifies the session to `tgfs down`.");
+  command_line
+      .add_command(
+          "hold", "Runs a launcher's command until the session ends.",
+          [arguments](const CommandContext& /*context*/) { return convert_status(run_holder(*arguments)); })
+      .group("")
+      ->add_option("COMMAND", *arguments)
+      ->required();
 }
 
 }  // namespace tgfs

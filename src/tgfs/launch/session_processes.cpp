@@ -170,6 +170,24 @@ Result<std::unique_ptr<Subprocess>> start_session_process(const std::string& tag
   return Subprocess::start(options);
 }
 
+Result<std::unique_ptr<Subprocess>> start_held_login(const std::string& tag, SubprocessOptions options) {
+  options.arguments.insert(options.arguments.begin(), {get_tgfs_path(), "hold", "--"});
+  options.environment_variable = format_tag_variable(tag);
+  return Subprocess::start(options);
+}
+
+Status run_holder(const std::vector<std::string>& arguments) {
+  prctl(PR_SET_NAME, "tgfs-login");
+  ignore_job_signals();
+  // The command's output has no reader after the launch.
+  std::signal(SIGPIPE, SIG_IGN);
+  const Result<pid_t> pid = start_program(arguments, {.child = {.parent_death_signal = SIGTERM}});
+  if (!pid) return forward_error(pid);
+  closefrom(STDIN_FILENO);
+  wait_for_child(*pid);
+  return {};
+}
+
 Status run_reaper(const std::vector<std::string>& arguments) {
   if (prctl(PR_SET_NAME, kReaperName) != 0 || prctl(PR_SET_CHILD_SUBREAPER, 1) != 0 || chdir("/") != 0) {
     return make_system_error("cannot become a subreaper");

@@ -31,6 +31,12 @@ std::string get_tgfs_path();
 // Starts a persistent process that has `tag`, below a reaper.
 Result<std::unique_ptr<Subprocess>> start_session_process(const std::string& tag, SubprocessOptions options);
 
+// Starts a launcher's command that has `tag`, and may outlive the caller. It ends with the session at the
+// latest.
+Result<std::unique_ptr<Subprocess>> start_held_login(const std::string& tag, SubprocessOptions options);
+// The body of `tgfs hold`, which represents the command `arguments` among the session's processes.
+Status run_holder(const std::vector<std::string>& arguments);
+
 // The body of `tgfs reap`: runs `arguments`, and returns when no descendant but a tracer is left.
 Status run_reaper(const std::vector<std::string>& arguments);
 // Returns the calling thread's children if all are tracers that have outlived their node server.

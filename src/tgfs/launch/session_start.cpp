@@ -15,7 +15,6 @@
 #include "tgfs/launch/session_processes.h"
 #include "tgfs/launch/session_stop.h"
 #include "tgfs/launch/shutdown_record.h"
-#include "tgfs/launch/srun_launcher.h"
 #include "tgfsd/session_record.h"
 
 namespace tgfs {
@@ -72,8 +71,10 @@ Result<MessagesByName> start_daemons(const SessionDirectory& session, const Star
   const LaunchPlan& plan = request.plan;
   LaunchRecord record = request.record;
   record.session_tag = get_session_tag(session);
-  // srun runs on this host with the agents' tag, and is found by the session's.
-  record.agent_tag = plan.kind == SessionKind::kSsh ? choose_agent_tag(session) : record.session_tag;
+  // srun and held logins run on this host with the agents' tag, and are found by the session's.
+  record.agent_tag = plan.kind == SessionKind::kLogin && !plan.remote.is_login_held
+                         ? choose_agent_tag(session)
+                         : record.session_tag;
   Status saved = save_plan(session, plan).and_then([&] { return save_launch_record(session, record); });
   if (saved && request.key)
     saved = write_private_file(session.get_key_path(), format_key(*request.key), IfExists::kReplace);
@@ -143,7 +144,7 @@ Status check_same_options(const SessionDirectory& session, const LaunchPlan& sav
   for (const std::string& alias : load_launch_record(session).aliases) std::erase(requested.hosts, alias);
   // Slurm takes a failed node out of a `--no-kill` job.
   const std::set<std::string> saved_hosts(saved.hosts.begin(), saved.hosts.end());
-  if (!requested.remote.slurm_job.empty() && !has_option(request, "--hosts") &&
+  if (requested.remote.has_allocation() && !has_option(request, "--hosts") &&
       !has_option(request, "--hostfile") &&
       std::ranges::all_of(requested.hosts,
                           [&](const std::string& host) { return saved_hosts.contains(host); }))
@@ -227,9 +228,9 @@ bool can_recover(const SessionDirectory& session, const LaunchPlan& plan) {
   if (!session.has_state(SavedState::kAddress) || session.has_state(SavedState::kShutdownRecord))
     return false;
   if (plan.is_single_host()) return has_session_processes(get_launch_tag(session));
-  if (plan.remote.slurm_job.empty()) return true;
-  const Result<SlurmJob> job = query_slurm_job(plan.remote.slurm_job, kStateQueryTimeout);
-  if (!job) return query_allocation_state(plan.remote.slurm_job) != AllocationState::kEnded;
+  if (!plan.remote.has_allocation()) return true;
+  const Result<RunningJob> job = query_running_job(plan.remote.allocation, kStateQueryTimeout);
+  if (!job) return query_allocation_state(plan.remote.allocation) != AllocationState::kEnded;
   // A requeue has ended the session's run if the start time differs.
   const std::string start_time = load_launch_record(session).slurm_start_time;
   return start_time.empty() || start_time == job->start_time;

@@ -16,7 +16,6 @@
 #include "tgfs/launch/remote_launch.h"
 #include "tgfs/launch/session_processes.h"
 #include "tgfs/launch/shutdown_record.h"
-#include "tgfs/launch/srun_launcher.h"
 #include "tgfsd/node_name_lock.h"
 #include "tgfsd/session_record.h"
 
@@ -250,7 +249,7 @@ class SessionShutdown {
     std::erase_if(hosts, [this](const std::string& host) {
       return !login_hosts_.contains(host) && !needs_cleanup(host);
     });
-    const bool has_own_allocation = plan_.kind == SessionKind::kSrun && plan_.remote.slurm_job.empty();
+    const bool has_own_allocation = plan_.kind == SessionKind::kSrun && !plan_.remote.has_allocation();
     // The agents of an unfinished launch could start a daemon after the login.
     if (plan_.kind == SessionKind::kSrun && (has_own_allocation || !is_launch_finished(session_)))
       std::ignore = end_session_processes(launch_tag_);
@@ -277,9 +276,9 @@ class SessionShutdown {
   }
 
   Status clean_hosts_of_job(HostList hosts) {
-    const std::string& job_id = plan_.remote.slurm_job;
-    if (job_id.empty() || !has_unconfirmed_host(hosts)) return clean_hosts(hosts);
-    if (const Result<SlurmJob> job = query_slurm_job(job_id, kStateQueryTimeout)) {
+    const Allocation& allocation = plan_.remote.allocation;
+    if (!plan_.remote.has_allocation() || !has_unconfirmed_host(hosts)) return clean_hosts(hosts);
+    if (const Result<RunningJob> job = query_running_job(allocation, kStateQueryTimeout)) {
       released_hosts_.insert(hosts.begin(), hosts.end());
       for (const std::string& host : job->hosts) released_hosts_.erase(host);
     }
@@ -287,7 +286,7 @@ class SessionShutdown {
     if (plan_.kind == SessionKind::kSrun)
       std::erase_if(hosts, [this](const std::string& host) { return released_hosts_.contains(host); });
     return clean_hosts(hosts).map([&] {
-      if (has_unconfirmed_host(hosts)) allocation_ = query_allocation_state(job_id);
+      if (has_unconfirmed_host(hosts)) allocation_ = query_allocation_state(allocation);
     });
   }
 
@@ -378,7 +377,7 @@ class SessionShutdown {
   bool is_continuation_ = false;  // An earlier call has shut down the tree.
   Names joined_daemons_;
   Names cleaned_hosts_;   // An agent has ended their daemons, and resumed what those left stopped.
-  Names released_hosts_;  // No longer in the Slurm job, whose processes there have ended.
+  Names released_hosts_;  // No longer in the job, whose processes there have ended.
   MessagesByName login_errors_;
   AllocationState allocation_ = AllocationState::kActive;
   std::vector<DaemonIdentity> unreached_daemons_;

@@ -1,6 +1,7 @@
 #include "tgfs/launch/subprocess.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <poll.h>
 #include <sys/socket.h>
@@ -18,6 +19,16 @@ namespace {
 constexpr int kPollIntervalMilliseconds = 10;
 
 }  // namespace
+
+std::string quote_for_shell(std::string_view word) {
+  return fmt::format("'{}'", absl::StrReplaceAll({word.data(), word.size()}, {{"'", R"('\'')"}}));
+}
+
+std::vector<std::string> build_shell_arguments(const std::string& command,
+                                               std::vector<std::string> arguments) {
+  arguments.insert(arguments.begin(), {"/bin/sh", "-c", fmt::format(R"(exec {} "$@")", command), "sh"});
+  return arguments;
+}
 
 Result<std::unique_ptr<Subprocess>> Subprocess::start(const SubprocessOptions& options) {
   std::unique_ptr<Subprocess> process(new Subprocess);
@@ -62,16 +73,26 @@ Subprocess::~Subprocess() {
   wait_for_child(pid_);
 }
 
-void Subprocess::send_input(std::string_view data) {
-  unsent_input_.append(data);
-  const ssize_t size =
-      send(input_.get(), unsent_input_.data(), unsent_input_.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
-  if (size > 0) unsent_input_.erase(0, size);
+void Subprocess::send_input(Bytes data) {
+  if (!data.view.empty()) unsent_input_.push_back(std::move(data));
+  flush_input();
+}
+
+void Subprocess::flush_input() {
+  while (!unsent_input_.empty()) {
+    std::string_view& data = unsent_input_.front().view;
+    const ssize_t size = send(input_.get(), data.data(), data.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    if (size < 0 && errno == EPIPE) unsent_input_.clear();
+    if (size < 0) return;
+    input_time_ = Clock::now();
+    data.remove_prefix(size);
+    if (data.empty()) unsent_input_.pop_front();
+  }
 }
 
 std::vector<std::string> Subprocess::read_lines() {
   if (is_finished_) return {};
-  if (!unsent_input_.empty()) send_input({});
+  flush_input();
   if (has_log_file_ && waitpid(pid_, nullptr, WNOHANG) != 0) pid_ = 0;
 
   std::array<char, 16384> buffer{};
@@ -101,6 +122,8 @@ void Subprocess::wait_for_output(std::span<const Subprocess* const> processes) {
   for (const Subprocess* process : processes) {
     if (!process->is_finished_ && !process->has_log_file_)
       descriptors.push_back({process->output_.get(), POLLIN});
+    if (!process->is_finished_ && !process->unsent_input_.empty())
+      descriptors.push_back({process->input_.get(), POLLOUT});
   }
   poll(descriptors.data(), descriptors.size(), kPollIntervalMilliseconds);
 }

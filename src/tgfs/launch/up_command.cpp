@@ -1,16 +1,13 @@
 // `tgfs up`: checks every option, then starts the session.
 #include <filesystem>
 
-#include "base/common/file_descriptor.h"
-#include "base/sets/name_set.h"
 #include "runtime/session/dead_mount.h"
 #include "tgfs/command/options.h"
 #include "tgfs/launch/cluster_options.h"
 #include "tgfs/launch/commands.h"
+#include "tgfs/launch/host_options.h"
 #include "tgfs/launch/remote_launch.h"
-#include "tgfs/launch/session_processes.h"
 #include "tgfs/launch/session_start.h"
-#include "tgfs/launch/srun_launcher.h"
 
 namespace tgfs {
 namespace {
@@ -18,56 +15,13 @@ namespace {
 struct UpOptions {
   ClusterOptions cluster;
   std::string mount_point;
-  std::string hosts;
-  std::string hostfile;
-  std::string launcher;
+  HostOptions hosts;
   std::string key_file;
   bool is_front_end_only = false;
   bool has_no_restart = false;
   Duration timeout = kDefaultLaunchTimeout;
   const CLI::App* command = nullptr;
 };
-
-SessionKind choose_session_kind(const UpOptions& options, const LaunchPlan& plan) {
-  if (options.is_front_end_only) return SessionKind::kFrontEndOnly;
-  if (plan.workload.node_count != 0) return SessionKind::kSimulated;
-  if (!options.launcher.empty()) return options.launcher == "ssh" ? SessionKind::kSsh : SessionKind::kSrun;
-  if (!plan.remote.slurm_job.empty()) return SessionKind::kSrun;
-  return options.hosts.empty() && options.hostfile.empty() ? SessionKind::kLocal : SessionKind::kSsh;
-}
-
-Status resolve_listed_hosts(const UpOptions& options, LaunchPlan& plan) {
-  if (options.hosts.empty() && options.hostfile.empty()) return {};
-  const bool has_file = !options.hostfile.empty();
-  const Result<std::string> text = has_file ? read_file(options.hostfile) : options.hosts;
-  if (!text) return forward_error(text);
-  const Result<HostList> hosts = parse_host_list(*text);
-  if (!hosts)
-    return make_error(EINVAL, "{}: {}", has_file ? options.hostfile : "--hosts", hosts.error().message);
-  plan.hosts = *hosts;
-  return {};
-}
-
-Status resolve_slurm_job(Duration timeout, LaunchPlan& plan, LaunchRecord& record) {
-  const char* current_job = std::getenv("SLURM_JOB_ID");
-  if (plan.kind == SessionKind::kSrun && plan.remote.slurm_job.empty() && current_job != nullptr)
-    plan.remote.slurm_job = current_job;
-  if (plan.remote.slurm_job.empty()) return {};
-  Result<SlurmJob> job = query_slurm_job(plan.remote.slurm_job, timeout);
-  if (!job) return forward_error(job);
-  plan.remote.slurm_job = job->id;
-  record.slurm_start_time = job->start_time;
-  plan.remote.slurm_components = job->components;
-  if (plan.hosts.empty()) plan.hosts = job->hosts;
-
-  std::ranges::sort(job->hosts);
-  HostList other_hosts = plan.hosts;
-  std::erase_if(other_hosts,
-                [&](const std::string& host) { return std::ranges::binary_search(job->hosts, host); });
-  if (other_hosts.empty()) return {};
-  return make_error(EINVAL, "Slurm job {} has the nodes {}, and not {}", job->id, fold_names(job->hosts),
-                    fold_names(other_hosts));
-}
 
 Status resolve_mount_point(const std::string& mount_point, LaunchPlan& plan) {
   if (mount_point.empty()) return {};
@@ -82,15 +36,12 @@ Result<StartRequest> resolve_up_options(UpOptions options) {
   Result<LaunchPlan> plan = resolve_cluster_options(options.cluster);
   if (!plan) return forward_error(plan);
   plan->should_restart = !options.has_no_restart;
-  plan->kind = choose_session_kind(options, *plan);
-  LaunchRecord record{.has_remote_tgfs_option = options.command->count("--remote-tgfs") > 0};
-  const Status resolved = resolve_listed_hosts(options, *plan)
-                              .and_then([&] { return resolve_slurm_job(options.timeout, *plan, record); })
-                              .and_then([&] { return resolve_mount_point(options.mount_point, *plan); });
+  if (!options.is_front_end_only && plan->workload.node_count != 0) plan->kind = SessionKind::kSimulated;
+  LaunchRecord record;
+  const Status resolved = resolve_host_options(options.hosts, options.timeout, *plan, record).and_then([&] {
+    return resolve_mount_point(options.mount_point, *plan);
+  });
   if (!resolved) return forward_error(resolved);
-  if (!options.launcher.empty() && plan->hosts.empty()) {
-    return make_error(EINVAL, "--launcher {} needs --hosts, --hostfile or --slurm-job", options.launcher);
-  }
   if (!plan->is_single_host() && plan->network.empty() && plan->listen_address.empty())
     plan->listen_address = kDefaultListenAddress;
 
@@ -123,34 +74,6 @@ Result<ExitStatus> run_up(const CommandContext& context, const UpOptions& option
   return start_session(*session, *request);
 }
 
-void add_host_options(CLI::App& command, UpOptions& options) {
-  RemoteSettings& remote = options.cluster.plan.remote;
-  remote = {.tgfs_path = get_tgfs_path(), .ssh_command = "ssh"};
-  CLI::Option* hosts =
-      add_text_option(command, "--hosts", "SET", options.hosts, "The hosts, such as cn[001-128],login1.");
-  CLI::Option* hostfile = add_text_option(command, "--hostfile", "FILE", options.hostfile,
-                                          "Reads the hosts from an MPI or PBS host file.")
-                              ->excludes(hosts);
-  CLI::Option* slurm_job = add_text_option(command, "--slurm-job", "ID", remote.slurm_job,
-                                           "Uses the nodes of this running Slurm job.");
-  CLI::Option* launcher = add_text_option(command, "--launcher", "ssh|srun", options.launcher,
-                                          "Default: srun with --slurm-job, else ssh.")
-                              ->check(CLI::IsMember({"ssh", "srun"}).description(""));
-  for (CLI::Option* option : {hosts, hostfile, slurm_job, launcher})
-    option->excludes("--workload", "--simulate");
-  add_text_option(command, "--ssh-command", "COMMAND", remote.ssh_command,
-                  "Replaces ssh, as in 'ssh -p 2222'.")
-      ->envname("TGFS_SSH_COMMAND");
-  add_text_option(command, "--remote-tgfs", "PATH", remote.tgfs_path,
-                  "The tgfs program on the hosts (default: this path).");
-  add_duration_option(command, "--timeout", options.timeout,
-                      "The time for all hosts to start (default: 20s).");
-  command
-      .add_flag("--front-end-only", options.is_front_end_only,
-                "Starts only a front end, which expects the nodes to join over the network.")
-      ->excludes(launcher);
-}
-
 }  // namespace
 
 void add_up_command(CommandLine& command_line) {
@@ -165,7 +88,11 @@ void add_up_command(CommandLine& command_line) {
                 "Leaves a crashed or stopped front end as it is, such as for a debugger.")
       ->envname("TGFS_NO_RESTART");
   add_cluster_options(command, options->cluster);
-  add_host_options(command, *options);
+  command.add_flag("--front-end-only", options->is_front_end_only,
+                   "Starts only a front end, which expects the nodes to join over the network.");
+  add_host_options(command, options->hosts);
+  add_duration_option(command, "--timeout", options->timeout,
+                      "The time for all hosts to start (default: 20s).");
   add_text_option(command, "--listen", "HOST[:PORT]", options->cluster.plan.listen_address,
                   "The address that the front end listens on.");
   add_text_option(command, "--key-file", "FILE", options->key_file,

@@ -99,7 +99,8 @@ Result<ExitStatus> run_in_session(const CommandContext& context, std::vector<std
     if (session.error().code != ECONNREFUSED) return forward_error(session);
   }
   const bool has_hosts = std::ranges::any_of(launch_arguments, [](const std::string& argument) {
-    return argument == "--hosts" || argument == "--hostfile" || argument == "--slurm-job";
+    return argument == "--hosts" || argument == "--hostfile" || argument == "--kubernetes" ||
+           (argument.starts_with("--") && argument.ends_with("-job"));
   });
   if (const char* slurm_job = std::getenv("SLURM_JOB_ID"); slurm_job != nullptr && !has_hosts)
     launch_arguments.insert(launch_arguments.end(), {"--slurm-job", slurm_job});
@@ -130,7 +131,14 @@ void add_launch_options(CLI::App& command, std::vector<std::string>& launch_argu
   add_option("--hosts", "SET", "The job's hosts.");
   add_option("--hostfile", "FILE", "The job's host file.");
   add_option("--slurm-job", "ID", "The Slurm job. Default for a temporary session: $SLURM_JOB_ID.");
+  add_option("--flux-job", "ID", "The Flux job.");
+  add_option("--pbs-job", "ID", "The PBS job.");
+  add_option("--lsf-job", "ID", "The LSF job.");
+  add_option("--kubernetes", "SELECTOR", "The labels of the job's pods.");
+  add_option("--namespace", "NAME", "The pods' namespace.");
+  add_option("--container", "NAME", "The job's container.");
   add_option("--launcher", "ssh|srun", "How to start the daemons.");
+  add_option("--launcher-command", "TEMPLATE", "Runs the appended command on {host}.");
   add_option("--network", "CIDR", "The network of the daemons.");
 }
 

@@ -5,7 +5,7 @@
 #include "base/common/lines.h"
 #include "base/common/parsing.h"
 #include "tgfs/launch/launch_plan.h"
-#include "tgfs/launch/srun_launcher.h"
+#include "tgfs/launch/slurm_job.h"
 #include "tgfs/stacks/group_selection.h"
 #include "tgfs/stacks/job_observer.h"
 #include "tgfs/stacks/job_selection.h"
@@ -17,7 +17,7 @@ namespace {
 std::string load_session_job(const std::string& session_directory) {
   const Result<SessionDirectory> directory = SessionDirectory::open(session_directory);
   const std::optional<LaunchPlan> plan = directory ? load_plan(*directory) : std::nullopt;
-  return plan ? plan->remote.slurm_job : "";
+  return plan ? plan->remote.get_slurm_job() : "";
 }
 
 bool is_started_in_allocation(const std::string& session_directory, const std::string& allocation) {
@@ -50,7 +50,7 @@ SlurmRun query_slurm_run(const std::string& job) {
   using enum SlurmRun::State;
   static const re2::LazyRE2 final_state{
       "BOOT_FAIL|CANCELLED|COMPLETED|DEADLINE|FAILED|NODE_FAIL|OUT_OF_MEMORY|PREEMPTED|TIMEOUT"};
-  const Result<SlurmJob> run = query_slurm_job(job, kStateQueryTimeout);
+  const Result<RunningJob> run = query_slurm_job(job, kStateQueryTimeout);
   if (run) return {job, kRunning, run->start_time};
   const auto state = run.error().code == EINVAL ? query_job_state(job) : forward_error(run);
   if (!state) return {job, state.error().code == ENOENT ? kEnded : kUnknown};

@@ -1,0 +1,91 @@
+#include "tgfs/launch/kubernetes.h"
+
+#include <re2/re2.h>
+
+#include "tgfs/launch/scheduler_query.h"
+#include "tgfs/launch/subprocess.h"
+
+namespace tgfs {
+namespace {
+
+using nlohmann::json;
+
+bool has_gpu(const json& container) {
+  static const RE2 kGpuResource(R"([^/]+/(.*gpu.*|mig-.*))");  // Such as nvidia.com/gpu and amd.com/gpu.
+  const json limits = find_json_value(container, "/resources/limits");
+  if (!limits.is_object()) return false;
+  return std::ranges::any_of(limits.get<json::object_t>(), [](const auto& limit) {
+    return RE2::FullMatch(limit.first, kGpuResource) && limit.second != "0";
+  });
+}
+
+// kubectl's own last resort, the first container, can be a proxy that shows no process of the job.
+Result<std::string> choose_container(const json& pod) {
+  std::vector<std::string> names;
+  std::vector<std::string> gpu_names;
+  for (const json& container : find_json_value(pod, "/spec/containers")) {
+    names.push_back(find_json_text(container, "/name"));
+    if (has_gpu(container)) gpu_names.push_back(names.back());
+  }
+  if (names.size() == 1) return names.front();
+  if (gpu_names.size() == 1) return gpu_names.front();
+  std::string name = find_json_text(pod, "/metadata/annotations/kubectl.kubernetes.io~1default-container");
+  if (!name.empty()) return name;
+  return make_error(EINVAL, "pod {} has the containers {}; name the job's with --container",
+                    find_json_text(pod, "/metadata/name"), fmt::join(names, ", "));
+}
+
+}  // namespace
+
+Result<std::string> pin_kubectl_command(const std::string& kubectl_command, const std::string& namespace_name,
+                                        Duration timeout) {
+  std::string command = pin_variable("KUBECONFIG", kubectl_command);
+  const auto lines = run_query(command, {"config", "view", "--minify", "--output=json"}, timeout);
+  if (!lines) return forward_error(lines);
+  // Inside a pod, kubectl has no context, and uses the pod's cluster and namespace.
+  const json configuration = parse_json_output(*lines);
+  const std::string context = find_json_text(configuration, "/contexts/0/name");
+  std::string name = namespace_name;
+  if (!context.empty()) command += " --context=" + quote_for_shell(context);
+  static const RE2 kNamespaceOption(R"(\s(-n|--namespace))");
+  if (name.empty() && !context.empty() && !RE2::PartialMatch(kubectl_command, kNamespaceOption)) {
+    name = find_json_text(configuration, "/contexts/0/context/namespace");
+    if (name.empty()) name = "default";
+  }
+  return name.empty() ? command : command + " --namespace=" + quote_for_shell(name);
+}
+
+Result<RunningJob> query_pods(const Allocation& allocation, Duration timeout) {
+  const auto lines = run_query(allocation.client_command,
+                               {"get", "pods", "--selector=" + allocation.id, "--output=json"}, timeout);
+  if (!lines) return forward_error(lines);
+  // After a refusal, kubectl prints an empty list and then the cause.
+  json pods = find_json_value(parse_json_output(*lines), "/items");
+  if (!pods.is_array() || (pods.empty() && lines->back() != "}"))
+    return make_error(EIO, "cannot list the pods of {}: {}", allocation.id,
+                      lines->empty() ? "" : lines->back());
+  const auto get_phase = [](const json& pod) { return find_json_text(pod, "/status/phase"); };
+  std::stable_partition(pods.begin(), pods.end(),
+                        [&](const json& pod) { return get_phase(pod) == "Running"; });
+  RunningJob job{.id = allocation.id,
+                 .launcher_command = allocation.client_command + " exec --stdin {host} --"};
+  for (const json& pod : pods) {
+    const std::string name = find_json_text(pod, "/metadata/name");
+    if (get_phase(pod) == "Succeeded" || get_phase(pod) == "Failed") {
+      job.finished_hosts.push_back(name);
+      continue;
+    }
+    const Result<std::string> container =
+        allocation.container.empty() ? choose_container(pod) : allocation.container;
+    if (!container) return forward_error(container);
+    job.hosts.push_back(name);
+    job.targets.emplace_back(
+        name, fmt::format("{} --container={}", quote_for_shell(name), quote_for_shell(*container)));
+  }
+  if (!job.hosts.empty()) return job;
+  return make_error(ENOENT,
+                    "`{}` lists no running pod with the labels {}; check --kubernetes and --namespace",
+                    allocation.client_command, allocation.id);
+}
+
+}  // namespace tgfs

@@ -1,0 +1,16 @@
+// The pods of `--kubernetes`.
+#pragma once
+
+#include "tgfs/launch/allocation.h"
+
+namespace tgfs {
+
+// Returns `kubectl_command` with the options that select its current cluster, and `namespace_name` or else
+// its current namespace, whatever the user makes current later.
+Result<std::string> pin_kubectl_command(const std::string& kubectl_command, const std::string& namespace_name,
+                                        Duration timeout);
+
+// As query_running_job. Running pods precede pending ones.
+Result<RunningJob> query_pods(const Allocation& allocation, Duration timeout);
+
+}  // namespace tgfs
