@@ -187,7 +187,7 @@ class LoginLauncher {
                                                      {" " + connection.host + ":", ":"},
                                                      {"@" + connection.host + ":", ":"},
                                                      {" \"" + connection.host + '"', ""},
-                                                     {"pod " + connection.host + " ", "pod "}});
+                                                     {"pod " + connection.host, "the pod"}});
     return make_error(ECONNRESET, "{}", explain_launcher_output(output, request_.remote));
   }
 

@@ -1,0 +1,146 @@
+"""Launch through a mock of kubectl, on pods that are minimal root file systems. tests/kubernetes has a real cluster."""
+
+import json
+
+import pytest
+from host_network import ENVIRONMENT, SHARED_DIRECTORY
+
+from tgfs_testing import expand_names, root_file_systems, wait_until
+
+ROOT_BUILDERS = {
+    "n1": root_file_systems.create_glibc_root,
+    "n01": root_file_systems.create_busybox_root,
+    "n001": root_file_systems.create_busybox_root,
+    "cn5": root_file_systems.create_shell_less_root,
+}
+KUBECTL = """#!/bin/bash
+cd /run/cluster
+echo "$KUBECONFIG $*" >>kubectl_calls
+while [[ $1 == --* ]]; do shift; done
+case $1 in
+  config) echo '{"contexts": [{"name": "lab", "context": {"namespace": "team"}}]}' ;;
+  get) echo "Warning: this goes to standard error" >&2; cat pods.json ;;
+  exec)
+    grep -q "\\"$3\\"" pods.json || { echo "Error from server (NotFound): pods \\"$3\\" not found"; exit 1; }
+    [[ -e roots/$3/bin/sh ]] || { echo 'exec: "sh": executable file not found in $PATH'; exit 1; }
+    nsenter --mount --net --pid --uts --target "$(<"pids/$3")" /usr/sbin/chroot "$PWD/roots/$3" "${@:6}" ||
+      echo "command terminated with exit code $?"
+esac
+"""
+
+
+def make_pod(name, phase="Running", containers=({"name": "main"},), annotations=None):
+    return {
+        "metadata": {"name": name, "annotations": annotations or {}},
+        "spec": {"containers": containers},
+        "status": {"phase": phase},
+    }
+
+
+class MockCluster:
+    def __init__(self, network):
+        self.network = network
+        network.write_file("kubectl", KUBECTL, 0o755)
+        for host, create_root in ROOT_BUILDERS.items():
+            create_root(network.get_path(f"roots/{host}"))
+            self.run_in_root(host, "mount --bind /proc proc && mount --bind /dev dev")
+        # As with readOnlyRootFilesystem, and with the noexec of a container's /dev/shm.
+        self.run_in_root(
+            "n001",
+            "umount dev && mknod -m 666 dev/null c 1 3 && mkdir dev/shm scratch && mount -t tmpfs -o ro none tmp"
+            " && mount -t tmpfs -o noexec none dev/shm && mount -t tmpfs none scratch",
+        )
+
+    def run_in_root(self, host, script):
+        script = f"cd {SHARED_DIRECTORY}/roots/{host} && {script}"
+        return self.network.run_command("sh", "-c", script, host=host, as_root=True).stdout
+
+    def set_pods(self, *pods):
+        self.network.write_file("pods.json", json.dumps({"items": pods}, indent=4))
+        self.network.write_file("kubectl_calls", "")
+
+    def list_calls(self):
+        return self.network.get_path("kubectl_calls").read_text().splitlines()
+
+    def run_tgfs(self, *arguments, kubeconfig="/first", expected_status=0):
+        variables = [f"PATH={SHARED_DIRECTORY}:{ENVIRONMENT['PATH']}", f"KUBECONFIG={kubeconfig}"]
+        command = [*variables, "TGFS_SESSION=/run/session", "tgfs", *arguments]
+        return self.network.run_command(*command, as_root=True, expected_status=expected_status)
+
+    def start_session(self, *options, expected_status=0):
+        return self.run_tgfs("up", "--kubernetes", "app=train", *options, expected_status=expected_status)
+
+    def get_responding_nodes(self):
+        output = self.run_tgfs("read", "nodes/@all:format=json/system/loadavg", expected_status=None).stdout
+        return set(expand_names(json.loads(output)["members"]["ok"]))
+
+
+@pytest.fixture(scope="module")
+def module_cluster(module_network):
+    return MockCluster(module_network)
+
+
+@pytest.fixture
+def cluster(module_cluster):
+    yield module_cluster
+    module_cluster.run_tgfs("down", expected_status=None)
+    wait_until(lambda: not module_cluster.network.list_tgfs_processes(), "the exit of every tgfs process", 10)
+
+
+def test_programs_reach_images_without_tar_glibc_or_writable_root(cluster):
+    cluster.set_pods(make_pod("n1"), make_pod("n01"), make_pod("n001"))
+    cluster.start_session()
+    assert cluster.get_responding_nodes() == {"n1", "n01", "n001"}
+    assert "libc.so.6" not in cluster.run_in_root("n1", "ls tmp/tgfs-programs-*")
+    assert "libc.so.6" in cluster.run_in_root("n01", "ls tmp/tgfs-programs-*")
+    assert "tgfsd" in cluster.run_in_root("n001", "ls scratch/tgfs-programs-*")
+
+    inode = cluster.run_in_root("n01", "ls -i tmp/tgfs-programs-*/tgfsd")
+    cluster.run_tgfs("down", kubeconfig="/second")
+    assert cluster.run_in_root("n01", "ls -i tmp/tgfs-programs-*/tgfsd") == inode
+    assert all(call.startswith("/first --context=lab --namespace=team ") for call in cluster.list_calls()[1:])
+
+
+def test_unusable_pods_are_named_with_their_remedy(cluster):
+    cluster.set_pods(make_pod("n1"), make_pod("n001"), make_pod("cn5"), make_pod("cn6", phase="Failed"))
+    cluster.run_in_root("n001", "mount -o remount,ro scratch && mount -t tmpfs -o size=1m none scratch")
+    try:
+        errors = cluster.start_session(expected_status=3).stderr
+    finally:
+        cluster.run_in_root("n001", "umount scratch && mount -o remount,rw scratch")
+    assert "leaving out the pods that have ended: cn6" in errors
+    assert "n001: cannot copy the programs to /scratch/tgfs-programs-" in errors
+    assert "No space left on device" in errors
+    assert "without a shell, tgfs must be in the image" in errors
+    assert cluster.get_responding_nodes() == {"n1"}
+
+
+GPU_CONTAINER = {"name": "trainer", "resources": {"limits": {"nvidia.com/gpu": "8"}}}
+PLAIN_CONTAINERS = [{"name": "proxy"}, {"name": "trainer"}]
+
+
+@pytest.mark.parametrize(
+    ("pod", "options"),
+    [
+        (make_pod("n1", containers=[{"name": "proxy"}, GPU_CONTAINER]), []),
+        (make_pod("n1", "Running", PLAIN_CONTAINERS, {"kubectl.kubernetes.io/default-container": "trainer"}), []),
+        (make_pod("n1", containers=PLAIN_CONTAINERS), ["--container", "trainer"]),
+    ],
+)
+def test_container_of_the_job_is_chosen(cluster, pod, options):
+    cluster.set_pods(pod)
+    cluster.start_session("--namespace", "other", *options)
+    assert "--namespace=other exec --stdin n1 --container=trainer -- " in cluster.list_calls()[-1]
+
+
+@pytest.mark.parametrize(
+    ("pods", "expected_message"),
+    [
+        ([make_pod("n1", containers=PLAIN_CONTAINERS)], "containers proxy, trainer; name the job's with --container"),
+        ([make_pod("n1", phase="Succeeded")], "no running pod with the labels app=train"),
+        ([], "no running pod with the labels app=train"),
+    ],
+)
+def test_selection_without_one_answer_is_refused(cluster, pods, expected_message):
+    cluster.set_pods(*pods)
+    assert expected_message in cluster.start_session(expected_status=1).stderr

@@ -1,0 +1,134 @@
+"""Launch on the jobs of Flux, PBS and LSF, whose commands are mocks, and through the user's own command."""
+
+import base64
+import json
+
+import pytest
+from host_network import ENVIRONMENT, HOSTS, SHARED_DIRECTORY
+
+from tgfs_testing import wait_until
+
+WITH_MOCKS = f"PATH={SHARED_DIRECTORY}:{ENVIRONMENT['PATH']}"
+# Like a scheduler's daemon, it kills the descendants of its command when that exits.
+CLEANING_LOGIN = """#!/bin/sh
+host=$1; shift
+exec ssh $host "unshare --map-current-user --pid --fork --mount-proc $*"
+"""
+FLUX = """#!/bin/bash
+echo "$FLUX_URI $*" >>/run/cluster/flux_calls
+[[ $1 == jobs ]] && exec cat /run/cluster/job_state
+[[ $* =~ ^exec\\ --jobid=1234\\ --dir=/\\ --rank=([0-9]+)\\ (.*) ]] || exit 1
+hosts=(cn6 cn5 n1)
+exec ssh "${hosts[BASH_REMATCH[1]]}" "${BASH_REMATCH[2]}"
+"""
+
+
+def write_query_mock(network, name, output):
+    network.write_file("job_state", output)
+    network.write_file(name, f"#!/bin/sh\ncat {SHARED_DIRECTORY}/job_state\n", 0o755)
+
+
+def format_pbs_job(state):
+    return f"Job Id: 7.head\n    job_state = {state}\n    exec_host = cn5/0*4+cn5/1*4+n01/0\n    queue = workq\n"
+
+
+def format_lsf_job(**record):
+    return json.dumps({"COMMAND": "bjobs", "JOBS": 1, "RECORDS": [record]}, indent=2)
+
+
+def test_flux_job_addresses_each_node_by_its_index(network):
+    network.write_file("flux", FLUX, 0o755)
+    network.write_file("flux_calls", "")
+    network.write_file("job_state", "job|1234|RUN|3|cn[6,5],n1\n")
+    network.run_command(WITH_MOCKS, "FLUX_URI=local:///instance", "tgfs", "up", "--flux-job", "ƒNH")
+    daemons = network.get_daemons()
+    assert [daemons[host]["host"] for host in ("cn5", "cn6", "n1")] == ["cn5", "cn6", "n1"]
+    network.run_command(WITH_MOCKS, "FLUX_URI=local:///other", "tgfs", "down")
+    calls = network.get_path("flux_calls").read_text().splitlines()
+    assert [call.split()[:2] for call in calls[1:]] == [["local:///instance", "exec"]] * 6
+
+
+def test_pbs_job_starts_through_ssh(network):
+    write_query_mock(network, "qstat", format_pbs_job("R"))
+    network.run_command(WITH_MOCKS, "tgfs", "up", "--pbs-job", "7")
+    assert network.get_responding_nodes() == {"cn5", "n01"}
+
+
+@pytest.mark.parametrize(("current_job", "expected_login_count"), [("9", 2), ("10", 0)])
+def test_lsf_job_uses_blaunch_only_inside_it(network, current_job, expected_login_count):
+    write_query_mock(network, "bjobs", format_lsf_job(STAT="RUN", EXEC_HOST="4*cn5:cn6:cn6"))
+    network.write_file("blaunch", CLEANING_LOGIN, 0o755)
+    network.run_command(WITH_MOCKS, f"LSB_JOBID={current_job}", "tgfs", "up", "--lsf-job", "9")
+    assert network.get_responding_nodes() == {"cn5", "cn6"}
+    assert sum(" hold " in line for line in network.list_tgfs_processes()) == expected_login_count
+
+
+@pytest.mark.parametrize(
+    ("option", "program", "output", "expected_message"),
+    [
+        ("--flux-job", "flux", "JobID 7 unknown", "cannot find Flux job 7: JobID 7 unknown"),
+        ("--flux-job", "flux", "job|7|SCHED||", "Flux job 7 is in state SCHED"),
+        ("--flux-job", "flux", "job|7|RUN|3|cn5,cn5,cn6", "has 3 brokers on the 2 hosts"),
+        ("--pbs-job", "qstat", "qstat: Unknown Job Id 7.head", "cannot find PBS job 7: qstat: Unknown"),
+        ("--pbs-job", "qstat", format_pbs_job("Q"), "PBS job 7 is in state Q"),
+        ("--lsf-job", "bjobs", format_lsf_job(ERROR="Job <7> is not found"), "Job <7> is not found"),
+        ("--lsf-job", "bjobs", format_lsf_job(STAT="PEND", EXEC_HOST=""), "LSF job 7 is in state PEND"),
+        ("--lsf-job", "bjobs", "LSF is down. Please wait ...", "cannot find LSF job 7: LSF is down"),
+    ],
+)
+def test_job_that_does_not_run_is_refused(network, option, program, output, expected_message):
+    write_query_mock(network, program, output)
+    errors = network.run_command(WITH_MOCKS, "tgfs", "up", option, "7", expected_status=1).stderr
+    assert expected_message in errors
+
+
+def test_end_of_the_job_lets_down_finish(network):
+    write_query_mock(network, "qstat", format_pbs_job("R"))
+    login = network.write_file("job_ssh", '#!/bin/sh\nexec ssh "$@"\n', 0o755)
+    network.run_command(WITH_MOCKS, "tgfs", "up", "--pbs-job", "7", "--ssh-command", login)
+    network.run_command("kill", "-KILL", network.get_daemons()["cn5"]["pid"], host="cn5")
+    network.write_file("job_ssh", "#!/bin/sh\necho Access denied\n", 0o755)
+    assert "state is kept for cn5" in network.run_command(WITH_MOCKS, "tgfs", "down", expected_status=3).stderr
+    network.write_file("job_state", "qstat: 7.head Job has finished, use -x or -H\n")
+    network.run_command(WITH_MOCKS, "tgfs", "down", expected_status=3)
+    assert not network.get_path("home/session/key").exists()
+
+
+def test_launcher_command_that_ends_descendants_keeps_the_daemons_and_the_fan_out(network):
+    login = network.write_file("cleaning_login", CLEANING_LOGIN, 0o755)
+    network.run_command(
+        "tgfs", "up", "--hosts", ",".join(HOSTS), "--fan-out", 3, "--launcher-command", f"{login} {{host}}"
+    )
+    assert network.get_responding_nodes() == set(HOSTS)
+    wait_until(lambda: all(network.get_daemons()[host]["parent"].startswith("relay-") for host in HOSTS))
+
+
+def test_key_is_on_no_stream_of_a_launcher_command(network):
+    record = network.write_file("streams", "")
+    script = f'#!/bin/bash\nexec ssh "$@" < <(head -n1 | tee -a {record}; exec cat) > >(tee -a {record})\n'
+    login = network.write_file("recording_login", script, 0o755)
+    network.run_command("tgfs", "up", "--hosts", "cn5", "--launcher-command", f"{login} {{host}}")
+    key = network.get_path("home/session/key").read_text().strip()
+    streams = network.get_path("streams").read_text()
+    [request] = [base64.b64decode(line.split()[-1]) for line in streams.splitlines() if " request " in line]
+    assert b"--role" in request
+    assert key.encode() not in request
+    assert bytes.fromhex(key) not in request
+    assert key not in streams + network.run_command("ps", "axeww", as_root=True).stdout
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_status", "expected_message"),
+    [
+        (["--hosts", "cn5", "--launcher-command", "ssh"], 2, "'ssh' does not contain {host}"),
+        (["--launcher-command", "ssh {host}"], 1, "--launcher-command needs --hosts"),
+        (["--hosts", "cn5", "--launcher-command", "absent {host}"], 1, "absent: not found"),
+        (["--hosts", "cn5", "--launcher-command", "ssh -n {host}"], 1, "no valid launch request"),
+        (["--pbs-job", "1", "--lsf-job", "2"], 2, "excludes"),
+        (["--pbs-job", "1", "--launcher", "srun"], 1, "--launcher srun excludes --pbs-job"),
+        (["--copy-programs"], 1, "--copy-programs needs hosts"),
+    ],
+)
+def test_bad_launcher_options_name_their_cause(network, options, expected_status, expected_message):
+    errors = network.run_command("tgfs", "up", *options, expected_status=expected_status).stderr
+    assert expected_message in errors
