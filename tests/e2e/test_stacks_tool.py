@@ -169,6 +169,22 @@ def test_classes_with_one_innermost_frame_name_their_callers(start_jobs):
     assert '"callers":["train","reduce"]' in cluster.run("stacks", "--format", "html").stdout
 
 
+def test_folded_samples_of_a_hung_job_count_its_ranks(start_jobs):
+    cluster = start_jobs()
+    one_sample = cluster.run("stacks", "--format=folded").stdout
+    assert "main;PMPI_Recv 32\n" in one_sample
+    assert cluster.run("stacks", "--format=folded", "--samples=6", "--interval=1ms").stdout == one_sample
+
+
+def test_folded_samples_weight_the_stacks_of_moving_ranks(start_jobs):
+    endings = [["solve"], ["solve"], ["solve"], ["exchange"]]
+    rules = [{"ranks": "0-127", "frames": ["main"], "endings": endings, "period_ms": 1}]
+    cluster = start_jobs({"name": "sim", "rank_count": 128, "placement": "block", "stacks": rules})
+    lines = cluster.run("stacks", "--format=folded", "--samples=40", "--interval=2ms").stdout.splitlines()
+    weights = {stack: int(weight) for stack, weight in map(str.split, lines)}
+    assert 2 < weights["main;solve"] / weights["main;exchange"] < 4.5
+
+
 def test_frames_stay_text_in_each_format(start_jobs):
     cluster = start_jobs(make_job(innermost_frame=MARKUP_FRAME))
     assert f"{ESCAPED_FRAME}  [1 rank: 1]" in cluster.run("stacks").stdout

@@ -1,5 +1,7 @@
 #include <absl/strings/str_replace.h>
 
+#include <numeric>
+
 #include "base/common/stack_formats.h"
 #include "base/common/text.h"
 #include "base/sets/abbreviation.h"
@@ -192,10 +194,13 @@ std::string render_dot(const Report& report) {
 }
 
 std::string render_folded(const Report& report) {
+  // In lowest terms, the weights of a job whose ranks do not move are its rank counts.
+  uint64_t divisor = report.sample_count;
+  for (const StackClass& stack_class : report.classes) divisor = std::gcd(divisor, stack_class.weight);
   std::string text;
   for (const StackClass& stack_class : report.classes)
     text += fmt::format("{} {}\n", fold_frames(stack_class.frames),
-                        stack_class.weight != 0 ? stack_class.weight : stack_class.ranks.size());
+                        stack_class.weight != 0 ? stack_class.weight / divisor : stack_class.ranks.size());
   return text;
 }
 
