@@ -40,7 +40,10 @@ TGFS_API const char* tgfs_get_error_message(void);
 
 /* A `session_directory` that is NULL or empty means $TGFS_SESSION, or else the default. Fails with
  * ECONNREFUSED if no session runs there. The connection and its files continue at the successor of a front
- * end that the supervisor has replaced. After the end of the session, calls fail with ENOTCONN. */
+ * end that the supervisor has replaced. After the end of the session, calls fail with ENOTCONN.
+ *
+ * It may also be `ssh://[USER@]HOST[:PORT][/DIRECTORY]`, or the file of a credential. Both need `tgfs` in
+ * $PATH, and fail with ENOTCONN without a session, and EKEYREJECTED once the credential has ended. */
 TGFS_API tgfs_session* tgfs_connect(const char* session_directory);
 /* Releases the connection's groups, as the death of the process does. Files that are still open fail with
  * ENOTCONN, and must still be closed. Accepts NULL. */

@@ -36,6 +36,8 @@ def _add_options(path: str, options: dict[str, object]) -> str:
 class Session(Handle):
     """A connection to the session in `directory`, by default $TGFS_SESSION. Threads may share it.
 
+    `directory` may also be `ssh://HOST`, or the file of a credential from `tgfs share`.
+
     Paths are relative to the namespace's root. Keyword `options` are those of a selector, such as
     `filter="max"` or `timeout="2s"`, and need no escaping. A failure raises OSError with the cause.
     """

@@ -1,4 +1,4 @@
-tgfs_add_module(client tgfs_client_protocol tgfs_selectors tgfs_session)
+tgfs_add_module(client tgfs_client_protocol tgfs_selectors tgfs_session_connector)
 
 # libtgfs.so exports only the calls of <tgfs/tgfs.h>.
 add_library(libtgfs SHARED $<TARGET_OBJECTS:tgfs_client>)

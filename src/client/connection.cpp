@@ -2,28 +2,21 @@
 
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/socket.h>
 
-#include "runtime/client_protocol/unix_socket.h"
-#include "runtime/session/session_directory.h"
+#include "runtime/session_connector/session_connector.h"
 
 namespace tgfs {
 
 Result<std::shared_ptr<Connection>> Connection::open(const std::string& session_directory,
                                                      bool should_reconnect) {
-  const auto connect = [path = resolve_session_path(session_directory)]() -> Result<FileDescriptor> {
-    Result<FileDescriptor> socket = SessionDirectory::open(path).and_then([](const auto& directory) {
-      return client_protocol::connect_to_socket(directory.get_socket_path());
-    });
-    if (!socket && (socket.error().code == ENOENT || socket.error().code == ECONNREFUSED))
-      return make_error(ECONNREFUSED, "no session is running in {}; start one with `tgfs up`", path);
-    return socket;
-  };
-  Result<FileDescriptor> socket = connect();
+  const Result<client_protocol::Channel::Connector> connect = create_session_connector(session_directory);
+  Result<FileDescriptor> socket = connect ? (*connect)() : forward_error(connect);
   if (!socket) return forward_error(socket);
   FileDescriptor wakeup(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
   if (!wakeup) return make_system_error("eventfd");
   return std::make_shared<Connection>(std::move(*socket),
-                                      should_reconnect ? connect : client_protocol::Channel::Connector(),
+                                      should_reconnect ? *connect : client_protocol::Channel::Connector(),
                                       std::move(wakeup));
 }
 

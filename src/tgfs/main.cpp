@@ -5,11 +5,13 @@
 #include <cstdio>
 #include <string_view>
 
+#include "runtime/session_connector/session_connector.h"
 #include "tgfs/check_filter/check_filter_command.h"
 #include "tgfs/command/command.h"
 #include "tgfs/file_commands.h"
 #include "tgfs/file_tools/file_tools.h"
 #include "tgfs/launch/commands.h"
+#include "tgfs/remote/commands.h"
 #include "tgfs/stacks/crash_monitor.h"
 #include "tgfs/stacks/gdb_command.h"
 #include "tgfs/stacks/stacks_command.h"
@@ -19,6 +21,7 @@ int main(int argument_count, char** arguments) {
   for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
     if (fcntl(stream, F_GETFD) < 0) open("/dev/null", O_PATH);
   }
+  tgfs::use_adjacent_tunnel_program();
   tgfs::CommandLine command_line;
   // Defining the other subcommands takes a millisecond, a tenth of the time for the stacks of one node.
   if (argument_count > 1 && std::string_view(arguments[1]) == "stacks") {
@@ -27,6 +30,7 @@ int main(int argument_count, char** arguments) {
   }
   // One line for each module's subcommands, in the order of the help text.
   tgfs::add_launch_commands(command_line);
+  tgfs::add_remote_commands(command_line);
   tgfs::add_file_commands(command_line);
   tgfs::add_stacks_command(command_line);
   tgfs::add_diagnose_command(command_line);

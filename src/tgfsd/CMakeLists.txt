@@ -11,7 +11,7 @@ file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cpp)
 list(REMOVE_ITEM sources node_name_lock.cpp options.cpp session_record.cpp shared_journal.cpp simulation_plan.cpp)
 add_executable(tgfsd ${sources})
 target_link_libraries(tgfsd PRIVATE tgfs_anchor tgfs_daemon_options tgfs_exports tgfs_fuse tgfs_plugin tgfs_process tgfs_roles
-                                    tgfs_node_name_lock tgfs_session_record tgfs_shared_journal tgfs_socket tgfs_transport)
+                                    tgfs_node_name_lock tgfs_session_connector tgfs_session_record tgfs_shared_journal tgfs_socket tgfs_transport)
 
 # With lazy binding, each forked daemon would have its own copy of the table of library functions.
 target_link_options(tgfsd PRIVATE LINKER:-z,now)

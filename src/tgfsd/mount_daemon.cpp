@@ -9,8 +9,8 @@
 #include "base/common/child_process.h"
 #include "base/common/lines.h"
 #include "provider/process/polling.h"
-#include "runtime/client_protocol/unix_socket.h"
 #include "runtime/session/dead_mount.h"
+#include "runtime/session_connector/session_connector.h"
 #include "vfs/fuse/fuse_mount.h"
 
 namespace tgfs {
@@ -37,11 +37,16 @@ Status wait_until_ready(const FileDescriptor& pipe) {
 }  // namespace
 
 Status run_mount(const DaemonOptions& options, Startup& startup) {
+  // A remote session has none.
   const Result<SessionDirectory> session = SessionDirectory::open(options.session_directory);
-  if (!session) return forward_error(session);
-  if (Status status = check_mount_point(options.mount_point, session->get_path()); !status) return status;
-  const auto connect = std::bind_front(client_protocol::connect_to_socket, session->get_socket_path());
-  Result<FileDescriptor> socket = connect();
+  if (!session && session.error().code != EREMOTE) return forward_error(session);
+  if (Status status = session ? check_mount_point(options.mount_point, session->get_path()) : Status();
+      !status)
+    return status;
+  use_adjacent_tunnel_program();
+  const Result<client_protocol::Channel::Connector> connect =
+      create_session_connector(options.session_directory);
+  Result<FileDescriptor> socket = connect ? (*connect)() : forward_error(connect);
   if (!socket) return forward_error(socket);
   const Result<FileDescriptor> signals = open_signal_descriptor();
   if (!signals) return forward_error(signals);
@@ -56,13 +61,14 @@ Status run_mount(const DaemonOptions& options, Startup& startup) {
   const auto signal_watch = loop->watch_descriptor(signals->get(), [&](bool, bool) {
     if (read_signal(*signals) != 0) loop->stop();
   });
-  const auto mount = create_fuse_mount(*loop, std::move(*socket), connect,
+  const auto mount = create_fuse_mount(*loop, std::move(*socket), *connect,
                                        {.mount_point = options.mount_point,
                                         .has_small_results = options.is_local_session,
                                         .ends_with_session = startup.is_detached()});
   if (!mount) return forward_error(mount);
-  std::ignore =
-      startup.open_log_file(options.log_file.empty() ? session->get_log_path("mount") : options.log_file);
+  if (!options.log_file.empty() || session)
+    std::ignore =
+        startup.open_log_file(options.log_file.empty() ? session->get_log_path("mount") : options.log_file);
   startup.report_ready(options.mount_point);
   std::ignore = chdir("/");
   loop->run();

@@ -135,6 +135,11 @@ Status check_no_foreign_files(const SessionDirectory& session) {
   return {};
 }
 
+bool is_session_address(std::string_view text) {
+  const size_t index = text.find("://");
+  return index != std::string_view::npos && text.find('/') > index;
+}
+
 // Creates `path` and its missing parents with mode 0700.
 Status create_private_directories(const std::filesystem::path& path) {
   if (access(path.c_str(), F_OK) == 0) return {};
@@ -149,14 +154,24 @@ std::string resolve_session_path(const std::string& option) {
   const char* variable = secure_getenv("TGFS_SESSION");
   const std::string path = option.empty() && variable != nullptr ? variable : option;
   if (path.empty()) return fmt::format("/tmp/tgfs-{}", geteuid());
+  if (is_session_address(path)) return path;
   std::error_code error;
   std::string absolute_path = std::filesystem::absolute(path, error);
   while (absolute_path.size() > 1 && absolute_path.ends_with('/')) absolute_path.pop_back();
   return error ? path : absolute_path;
 }
 
+bool is_remote_session(const std::string& path) {
+  std::error_code error;
+  return is_session_address(path) || std::filesystem::is_regular_file(path, error);
+}
+
 Result<SessionDirectory> SessionDirectory::open(const std::string& option) {
   std::string path = resolve_session_path(option);
+  if (is_remote_session(path)) {
+    return make_error(
+        EREMOTE, "{} is not a directory; only the session's user can run this command, on its host", path);
+  }
   // Whoever can write to the directory can replace the socket and the key.
   if (const Status checked = check_private_directory(path, "session directory"); !checked)
     return forward_error(checked);
@@ -167,6 +182,7 @@ Result<SessionDirectory> SessionDirectory::open(const std::string& option) {
 
 Result<SessionDirectory> SessionDirectory::create(const std::string& option) {
   const std::string path = resolve_session_path(option);
+  if (is_remote_session(path)) return open(path);
   auto directory = create_private_directories(path).and_then([&] { return open(path); });
   if (!directory) return directory;
   const std::string log_directory = directory->get_log_directory();
@@ -320,6 +336,8 @@ Result<uint64_t> SessionDirectory::increment_epoch() const {
 void SessionDirectory::clear_state() const {
   if (is_missing(*handle_, kMarkerName)) return;
   std::error_code error;
+  if (is_same_file(*handle_, AT_FDCWD, path_.c_str()))
+    std::filesystem::remove_all(get_gateway_directory(), error);
   for (std::filesystem::directory_iterator entry(path_, error), end; entry != end; entry.increment(error)) {
     const std::string name = entry->path().filename();
     if (std::ranges::any_of(kFileNames, std::bind_front(is_temporary_file_name, name)))

@@ -16,8 +16,10 @@
 namespace tgfs {
 
 // Returns the absolute form of `option` (the value of `--session`); if that is empty, of $TGFS_SESSION; or
-// else `/tmp/tgfs-UID`. The directory need not exist.
+// else `/tmp/tgfs-UID`. The directory need not exist. An address such as `ssh://HOST` stays as it is.
 std::string resolve_session_path(const std::string& option);
+// Whether that result is an address or the file of a credential. SessionDirectory refuses both with EREMOTE.
+bool is_remote_session(const std::string& path);
 
 // The files that let a later command continue or end a session, in the order in which `clear_state` removes
 // them.
@@ -65,6 +67,8 @@ class SessionDirectory {
   std::string find_key_file() const;
   std::string get_socket_path() const { return get_state_path(SavedState::kSocket); }
   std::string get_log_directory() const { return path_ + "/logs"; }
+  // Has the sockets of remote clients and the records of credentials. Its removal ends both.
+  std::string get_gateway_directory() const { return path_ + "/.tgfs-gateways"; }
   // Returns `logs/<name>.log`.
   std::string get_log_path(std::string_view name) const;
 

@@ -1,1 +1,1 @@
-tgfs_add_module(command tgfs_selectors absl::strings)
+tgfs_add_module(command tgfs_selectors tgfs_session absl::strings)

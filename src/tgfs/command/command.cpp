@@ -6,6 +6,7 @@
 #include <iostream>
 
 #include "base/common/text.h"
+#include "runtime/session/session_directory.h"
 
 namespace tgfs {
 namespace {
@@ -45,6 +46,16 @@ void CommandLine::add_session_option(CLI::App& command) {
       .add_option("--session", context_.session_directory,
                   "The session's directory (default: $TGFS_SESSION or /tmp/tgfs-UID).")
       ->type_name("DIR");
+  const auto check_remote_session = [](const std::string& text) -> std::string {
+    if (!text.empty() && is_remote_session(resolve_session_path(text))) return "";
+    return fmt::format("expected ssh://HOST or the file of a credential, got {:?}", text);
+  };
+  command
+      .add_option("--connect", context_.session_directory,
+                  "A session on another host, as ssh://[USER@]HOST[:PORT][/DIR], or a credential's file.")
+      ->type_name("ADDRESS")
+      ->check(check_remote_session)
+      ->excludes("--session");
 }
 
 CLI::App& CommandLine::add_command(const std::string& name, const std::string& description,

@@ -34,7 +34,7 @@ inline ExitStatus get_exit_status(bool is_complete) {
 }
 
 struct CommandContext {
-  // The value of `--session`. Empty means $TGFS_SESSION, or else the default.
+  // The value of `--session` or `--connect`. Empty means $TGFS_SESSION, or else the default.
   std::string session_directory;
 };
 

@@ -13,25 +13,22 @@ namespace {
 constexpr uint64_t kMaxSmallNodeCount = 64;
 
 Result<ExitStatus> run_mount(const CommandContext& context, const std::string& mount_point) {
-  const Result<Counters> counters =
-      AdminClient::connect(context.session_directory).and_then([](AdminClient client) {
-        return client.get_counters();
-      });
-  if (!counters) return forward_error(counters);
-  const Result<SessionDirectory> session = SessionDirectory::open(context.session_directory);
-  if (!session) return forward_error(session);
+  const std::string session_path = resolve_session_path(context.session_directory);
+  DaemonOptions options{.mode = DaemonMode::kMount, .should_detach = true, .session_directory = session_path};
+  std::string tag = session_path;
+  if (!is_remote_session(session_path)) {
+    const Result<Counters> counters =
+        AdminClient::connect(session_path).and_then([](AdminClient client) { return client.get_counters(); });
+    const auto session = counters ? SessionDirectory::open(session_path) : forward_error(counters);
+    if (!session) return forward_error(session);
+    options.is_local_session = get_health_counts(*counters, Role::kNode).get_total() <= kMaxSmallNodeCount;
+    tag = get_session_tag(*session);
+  }
   const Result<std::string> directory =
       remove_dead_mount(mount_point).and_then([&] { return resolve_directory("DIR", mount_point); });
   if (!directory) return forward_error(directory);
-  const DaemonOptions options{
-      .mode = DaemonMode::kMount,
-      .should_detach = true,
-      .is_local_session = get_health_counts(*counters, Role::kNode).get_total() <= kMaxSmallNodeCount,
-      .session_directory = session->get_path(),
-      .mount_point = *directory};
-  return start_daemon(get_session_tag(*session), options).map([](const std::string& /*path*/) {
-    return ExitStatus::kComplete;
-  });
+  options.mount_point = *directory;
+  return start_daemon(tag, options).map([](const std::string& /*path*/) { return ExitStatus::kComplete; });
 }
 
 }  // namespace

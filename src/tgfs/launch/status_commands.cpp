@@ -72,7 +72,7 @@ Result<SessionStatus> query_status(const CommandContext& context, Duration wait_
   Result<AdminClient> client = AdminClient::connect(context.session_directory);
   if (!client) return forward_error(client);
   const Result<SessionDirectory> session = SessionDirectory::open(context.session_directory);
-  if (!session) return forward_error(session);
+  if (!session && session.error().code != EREMOTE) return forward_error(session);
   Result<Topology> topology =
       wait_until_up(*client, std::nullopt, {.deadline = Clock::now() + wait_timeout})
           .and_then([&](bool is_complete) { return is_complete ? Topology() : client->get_topology(); });
@@ -80,11 +80,17 @@ Result<SessionStatus> query_status(const CommandContext& context, Duration wait_
   const Result<Counters> counters = client->get_counters();
   if (!counters) return forward_error(counters);
 
+  std::erase_if(*topology, [](const DaemonStatus& daemon) { return daemon.health == Health::kUp; });
+  const char* const health = topology->empty() ? "healthy" : "degraded";
+  if (!session) {
+    return SessionStatus{{{"status", health}, {"session", resolve_session_path(context.session_directory)}},
+                         *topology,
+                         *counters};
+  }
   const std::string address = session->load_state(SavedState::kAddress).value_or("");
   const std::optional<LaunchPlan> plan = load_plan(*session);
   const bool is_single_host = plan && plan->is_single_host();
-  std::erase_if(*topology, [](const DaemonStatus& daemon) { return daemon.health == Health::kUp; });
-  return SessionStatus{{{"status", topology->empty() ? "healthy" : "degraded"},
+  return SessionStatus{{{"status", health},
                         {"session", session->get_path()},
                         {"address", address},
                         {"logs", session->get_log_directory()},

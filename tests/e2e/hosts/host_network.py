@@ -75,7 +75,7 @@ class HostNetwork:
         os.chown(path, USER_ID, USER_ID)
         return f"{SHARED_DIRECTORY}/{name}"
 
-    def start_command(self, *arguments, host="login", as_root=False):
+    def start_command(self, *arguments, host="login", as_root=False, stdin=subprocess.DEVNULL):
         prefix = ["nsenter", "--mount", "--net", "--pid", "--uts", "--target"]
         command = [*prefix, str(self._login_pid)]
         if host != "login":
@@ -84,7 +84,7 @@ class HostNetwork:
             command += [f"--setuid={USER_ID}", f"--setgid={USER_ID}"]
         return subprocess.Popen(
             [*command, "env", f"--chdir={HOME_DIRECTORY}", *map(str, arguments)],
-            stdin=subprocess.DEVNULL,
+            stdin=stdin,
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,
             env=ENVIRONMENT,

@@ -1,0 +1,1 @@
+tgfs_add_module(session_connector tgfs_client_protocol tgfs_session)

@@ -1,0 +1,85 @@
+#include "tgfs/remote/address.h"
+
+#include <absl/strings/str_replace.h>
+
+#include <filesystem>
+
+#include "base/common/lines.h"
+#include "base/common/parsing.h"
+#include "runtime/transport/socket_address.h"
+
+namespace tgfs::remote {
+namespace {
+
+std::string quote_for_shell(const std::string& word) {
+  return fmt::format("'{}'", absl::StrReplaceAll(word, {{"'", R"('\'')"}}));
+}
+
+std::string get_variable(const char* name, const char* default_value) {
+  const char* value = std::getenv(name);
+  return value != nullptr && *value != '\0' ? value : default_value;
+}
+
+// Returns the arguments on the remote host. Its shell has read no login profile, so `tgfs` may be missing
+// from $PATH; the hosts of a cluster usually have it in the same directory.
+std::vector<std::string> build_remote_arguments(const std::string& gateway_name, std::string_view directory) {
+  std::error_code error;
+  const std::filesystem::path own_program = std::filesystem::read_symlink("/proc/self/exe", error);
+  std::vector<std::string> arguments = {"/bin/sh",
+                                        "-c",
+                                        R"(PATH=$0:$PATH:$HOME/.local/bin; exec "$@")",
+                                        own_program.parent_path(),
+                                        get_variable("TGFS_REMOTE_TGFS", "tgfs"),
+                                        "gateway",
+                                        "--name=" + gateway_name};
+  consume_prefix(directory, "/~/");  // The command starts in the home directory.
+  if (directory.size() > (directory.starts_with('/') ? 1 : 0))
+    arguments.push_back(fmt::format("--session={}", directory));
+  return arguments;
+}
+
+Result<GatewayCommand> build_ssh_command(std::string_view authority,
+                                         const std::vector<std::string>& remote_arguments) {
+  const size_t host_index = authority.rfind('@') + 1;
+  const Result<HostAndPort> target = split_host_and_port(authority.substr(host_index));
+  // A leading `-` would make the name an option of ssh.
+  if (!target || target->host.empty() || authority.starts_with('-') || target->host.starts_with('-'))
+    return make_error(EINVAL, "expected [USER@]HOST[:PORT] after ssh://, got {:?}", authority);
+  GatewayCommand command{
+      target->host,
+      {"/bin/sh", "-c", "exec " + get_variable("TGFS_SSH_COMMAND", "ssh") + R"( -T -x -o BatchMode=yes "$@")",
+       "sh"}};
+  if (target->port != 0)
+    command.arguments.insert(command.arguments.end(), {"-p", std::to_string(target->port)});
+  std::string command_line = "exec";
+  for (const std::string& argument : remote_arguments) command_line += ' ' + quote_for_shell(argument);
+  command.arguments.push_back(std::string(authority.substr(0, host_index)) + target->host);
+  command.arguments.push_back(command_line);
+  return command;
+}
+
+}  // namespace
+
+Result<std::vector<GatewayCommand>> parse_session_address(std::string_view address,
+                                                          const std::string& gateway_name) {
+  std::string_view rest = address;
+  if (!consume_prefix(rest, "ssh://")) {
+    return make_error(EINVAL,
+                      "expected ssh://[USER@]HOST[:PORT][/DIRECTORY] or the file of a credential, got {:?}",
+                      address);
+  }
+  const size_t directory_index = std::min(rest.find('/'), rest.size());
+  const std::vector<std::string> remote_arguments =
+      build_remote_arguments(gateway_name, rest.substr(directory_index));
+  std::vector<GatewayCommand> commands;
+  return for_each_field(
+             rest.substr(0, directory_index), ',',
+             [&](std::string_view authority) {
+               return build_ssh_command(authority, remote_arguments).map([&](GatewayCommand command) {
+                 commands.push_back(std::move(command));
+               });
+             })
+      .map([&] { return std::move(commands); });
+}
+
+}  // namespace tgfs::remote
