@@ -3,6 +3,7 @@
 // no failures; its result must not depend on the order or grouping of merges.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <span>
@@ -132,6 +133,10 @@ class Collector {
   virtual Result<ContentParts> render_within(Format format, MemoryReservation& /*memory*/) {
     return render(format).map(make_parts);
   }
+  // Does the work of `render_within` for the contents so far, but discards the output and changes no later
+  // result. Ends early once `is_canceled` is set.
+  virtual void run_trial_rendering(Format /*format*/, MemoryReservation& /*memory*/,
+                                   const std::atomic<bool>& /*is_canceled*/) {}
   // Lets `add_state` and the rendering use several cores.
   virtual void set_parallel_runner(ParallelRunner /*run_tasks*/) {}
   // Returns the memory that it holds besides the contents.

@@ -120,6 +120,7 @@ void Output::append_record(Format format,
 
 void Output::claim_bytes(uint64_t size) {
   if (memory_ == nullptr) return;
+  if (is_trial() && *is_trial_canceled_) throw OutputRefusal{{ECANCELED, "the trial rendering was canceled"}};
   if (Status status = memory_->resize(memory_->size() + size); !status)
     throw OutputRefusal{std::move(status.error())};
 }
@@ -149,6 +150,7 @@ void Output::flush_buffer() {
 
 void Output::add_chunk(std::string text) {
   if (text.capacity() > text.size() + text.size() / 4 + kMinOwnedChunkBytes) text.shrink_to_fit();
+  if (is_trial()) return claim_bytes(0);
   claim_bytes(text.capacity());
   parts_.push_back({make_bytes(std::move(text))});
 }
@@ -160,6 +162,13 @@ Result<ContentParts> render_to_parts(MemoryReservation& memory,
   return output.take_parts();
 } catch (const OutputRefusal& refusal) {
   return tl::unexpected(refusal.error);
+}
+
+void render_as_trial(MemoryReservation& memory, const std::atomic<bool>& is_canceled,
+                     const std::function<void(Output&)>& render) try {
+  Output output(memory, is_canceled);
+  render(output);
+} catch (const OutputRefusal&) {  // NOLINT(bugprone-empty-catch): a trial has no result.
 }
 
 std::string format_member_count(uint64_t count) {

@@ -27,6 +27,12 @@ class Output {
  public:
   // Each finished chunk is added to `memory`, unless that is null.
   explicit Output(MemoryReservation* memory = nullptr) : memory_(memory) {}
+  // For a trial rendering: discards each chunk, and throws OutputRefusal once `is_canceled` is set.
+  Output(MemoryReservation& memory, const std::atomic<bool>& is_canceled)
+      : memory_(&memory), is_trial_canceled_(&is_canceled) {}
+
+  // If so, the renderer must keep its input.
+  bool is_trial() const { return is_trial_canceled_ != nullptr; }
 
   void append(std::string_view text) { buffer_ += text; }
 
@@ -81,12 +87,16 @@ class Output {
   void add_chunk(std::string text);
 
   MemoryReservation* memory_;
+  const std::atomic<bool>* is_trial_canceled_ = nullptr;
   ContentParts parts_;
   std::string buffer_;
 };
 
 // Returns what `render` appends to an Output that `memory` counts, or the refusal of that memory.
 Result<ContentParts> render_to_parts(MemoryReservation& memory, const std::function<void(Output&)>& render);
+
+void render_as_trial(MemoryReservation& memory, const std::atomic<bool>& is_canceled,
+                     const std::function<void(Output&)>& render);
 
 // Returns "1 member" or "N members".
 std::string format_member_count(uint64_t count);

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/common/function_ids.h"
 #include "base/common/lines.h"
 #include "base/common/stack_formats.h"
 
@@ -126,35 +125,39 @@ Result<ContentParts> ClassCollector::render_within(Format format, MemoryReservat
   return render_to_parts(memory, [&](Output& output) { render_classes(format, output); });
 }
 
-void ClassCollector::prune_function_ids(Output& output) {
-  if (id_mode_ == FunctionIdMode::kNone) return;
-  std::vector<Bytes*> stacks;
-  for (ContentSlot& slot : slots_) {
-    if (!slot.bytes.view.starts_with(kFunctionIdHeader)) continue;
-    slot.bytes.view.remove_prefix(kFunctionIdHeader.size());
-    if (id_mode_ == FunctionIdMode::kAmbiguous) stacks.push_back(&slot.bytes);
-  }
+void ClassCollector::run_trial_rendering(Format format, MemoryReservation& memory,
+                                         const std::atomic<bool>& is_canceled) {
+  render_as_trial(memory, is_canceled, [&](Output& output) { render_classes(format, output); });
+}
+
+FunctionIdPruner ClassCollector::build_pruner(Output& output) const {
   FunctionIdPruner pruner;
+  if (id_mode_ != FunctionIdMode::kAmbiguous) return pruner;
   for (const auto step : {&FunctionIdPruner::add_names, &FunctionIdPruner::add_callers}) {
-    for (const Bytes* stack : stacks) {
+    for (const ContentSlot& slot : slots_) {
+      if (!slot.bytes.view.starts_with(kFunctionIdHeader)) continue;
       const size_t byte_count = pruner.count_bytes();
-      (pruner.*step)(split_fields(stack->view, '\n'));
+      (pruner.*step)(split_fields(slot.bytes.view.substr(kFunctionIdHeader.size()), '\n'));
       output.claim_bytes(pruner.count_bytes() - byte_count);
     }
   }
-  for (Bytes* stack : stacks) {
-    const std::vector<std::string_view> frames = split_fields(stack->view, '\n');
-    const std::vector<bool> is_needed = pruner.find_needed_ids(frames);
-    std::string text;
-    text.reserve(stack->view.size());
-    for (size_t index = 0; index < frames.size(); ++index) {
-      const auto [name, id, location] = split_frame(frames[index]);
-      const bool has_id = is_needed[index] || is_unnamed_frame(trim_text(name));
-      text.append(name).append(has_id ? id : "").append(location) += '\n';
-    }
-    *stack = make_bytes(std::move(text));
+  return pruner;
+}
+
+Bytes ClassCollector::prune_function_ids(const FunctionIdPruner& pruner, Bytes content) const {
+  if (id_mode_ == FunctionIdMode::kNone || !content.view.starts_with(kFunctionIdHeader)) return content;
+  content.view.remove_prefix(kFunctionIdHeader.size());
+  if (id_mode_ != FunctionIdMode::kAmbiguous) return content;
+  const std::vector<std::string_view> frames = split_fields(content.view, '\n');
+  const std::vector<bool> is_needed = pruner.find_needed_ids(frames);
+  std::string text;
+  text.reserve(content.view.size());
+  for (size_t index = 0; index < frames.size(); ++index) {
+    const auto [name, id, location] = split_frame(frames[index]);
+    const bool has_id = is_needed[index] || is_unnamed_frame(trim_text(name));
+    text.append(name).append(has_id ? id : "").append(location) += '\n';
   }
-  output.release_bytes(pruner.count_bytes());
+  return make_bytes(std::move(text));
 }
 
 std::vector<FoldedMembers> ClassCollector::format_members(Output& output, bool with_members) {
@@ -168,7 +171,7 @@ std::vector<FoldedMembers> ClassCollector::format_members(Output& output, bool w
 
 void ClassCollector::take_classes(Output& output, const std::function<void(ContentClass)>& visit,
                                   bool with_members) {
-  prune_function_ids(output);
+  const FunctionIdPruner pruner = build_pruner(output);
   std::vector<std::pair<uint64_t, uint32_t>> order;  // Sort keys with slot indexes.
   order.reserve(std::ranges::count(slots_, ContentState::kAvailable, &ContentSlot::get_state));
   for (uint32_t index = 0; index < slots_.size(); ++index) {
@@ -179,9 +182,11 @@ void ClassCollector::take_classes(Output& output, const std::function<void(Conte
   std::ranges::sort(order);
   std::vector<FoldedMembers> names = format_members(output, with_members);
   for (const auto& [key, index] : order) {
-    Bytes content = std::exchange(slots_[index].bytes, {});
+    Bytes& stored = slots_[index].bytes;
+    Bytes content = prune_function_ids(pruner, output.is_trial() ? stored : std::exchange(stored, {}));
     visit({content.view, slots_[index].member_count, std::move(names[index]), std::move(content.owner)});
   }
+  output.release_bytes(pruner.count_bytes());
 }
 
 }  // namespace tgfs

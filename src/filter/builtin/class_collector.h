@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/common/function_ids.h"
 #include "filter/builtin/class_state.h"
 #include "filter/builtin/digest_index.h"
 #include "filter/builtin/partition.h"
@@ -39,11 +40,13 @@ class ClassCollector : public Collector {
   void set_parallel_runner(ParallelRunner run_tasks) final { partition_.set_parallel_runner(run_tasks); }
   Result<Chunks> render(Format format) final;
   Result<ContentParts> render_within(Format format, MemoryReservation& memory) final;
+  void run_trial_rendering(Format format, MemoryReservation& memory,
+                           const std::atomic<bool>& is_canceled) final;
 
  protected:
   virtual void render_classes(Format format, Output& output) = 0;
   // Visits the classes whose content is available, largest first, and equal ones in member table order. Each
-  // takes its content out of its slot, so that contents are freed while the output grows.
+  // takes its content out of its slot, except in a trial, so that contents are freed while the output grows.
   void take_classes(Output& output, const std::function<void(ContentClass)>& visit, bool with_members = true);
   // Returns the members of each slot, or empty sets without `with_members`.
   std::vector<FoldedMembers> format_members(Output& output, bool with_members);
@@ -56,8 +59,9 @@ class ClassCollector : public Collector {
   // Returns the translation of the labels of `entries`.
   std::vector<uint32_t> add_classes(std::span<const ClassEntry> entries,
                                     std::span<const LabelSummary> summaries);
+  FunctionIdPruner build_pruner(Output& output) const;
   // Removes kFunctionIdHeader, and the IDs that `id_mode_` does not select.
-  void prune_function_ids(Output& output);
+  Bytes prune_function_ids(const FunctionIdPruner& pruner, Bytes content) const;
 
   const MemberTable& members_;
   FunctionIdMode id_mode_;

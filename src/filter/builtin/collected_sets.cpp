@@ -54,7 +54,7 @@ void CollectedSets::add_piece(uint32_t set_index, Piece piece, uint32_t size) {
 }
 
 void CollectedSets::finish_states() {
-  if (!excluded_words_.empty()) return;
+  if (!excluded_words_.empty() && indexes_.size() == position_count_) return;
   excluded_words_.resize(position_count_ / 64 + 2);  // With the padding of PositionSet::add_to_bitmap.
   indexes_.resize(position_count_);
   auto next = indexes_.begin();

@@ -60,7 +60,7 @@ class CollectedSets {
   const State& add_state(Bytes bytes, const NodeRanges& ranges);
   // `piece` has `size` members. `set_index` is at most the number of sets so far.
   void add_piece(uint32_t set_index, Piece piece, uint32_t size);
-  // Follows the last piece. May be repeated.
+  // Follows the pieces so far. No state may follow `exclude_members`.
   void finish_states();
   // Leaves the members of `members`, which it empties, out of every later result.
   void exclude_members(Union& members);

@@ -17,13 +17,29 @@ void MergedStacks::select_content(uint32_t slot_index) {
   tree_.select_stack(stacks_[slot_index]);
 }
 
+void MergedStacks::merge_available_contents() {
+  const std::span<ContentSlot> slots = collector_.get_contents();
+  stacks_.resize(slots.size(), PrefixTree::kRoot);
+  for (uint32_t index = 0; index < slots.size(); ++index) {
+    if (slots[index].state != ContentState::kAvailable) continue;
+    // The front end may still omit the content and then admit it again.
+    Bytes content = slots[index].bytes;
+    take_content(index);
+    slots[index].bytes = std::move(content);
+  }
+}
+
 void MergedStacks::apply_limit() {
   if (std::exchange(is_limit_applied_, true)) return;
   const std::span<ContentSlot> slots = collector_.get_contents();
   stacks_.resize(slots.size(), PrefixTree::kRoot);
   clear_selection();
   for (uint32_t index = 0; index < slots.size(); ++index) {
-    if (slots[index].state == ContentState::kAvailable) select_content(index);
+    if (slots[index].state == ContentState::kAvailable) {
+      select_content(index);
+    } else {
+      stacks_[index] = PrefixTree::kRoot;
+    }
   }
   if (get_selected_bytes() <= max_bytes_) return;
   clear_selection();

@@ -22,11 +22,11 @@ class MergedStacks final : public ContentMerger {
   uint64_t get_selected_bytes() const override { return tree_.get_selected_bytes(); }
   uint64_t get_stored_bytes() const override { return tree_.get_frame_bytes(); }
 
-  // Merges the available contents, and omits those that `max_bytes` does not keep. Follows the last change to
-  // a slot.
+  void merge_available_contents();
+  // Also omits the contents that `max_bytes` does not keep. Follows the last change to a slot.
   void apply_limit();
   const PrefixTree& get_tree() const { return tree_; }
-  // By slot, after `apply_limit`. A slot that is not available has PrefixTree::kRoot.
+  // By slot, after either of those. After the latter, a slot that is not available has PrefixTree::kRoot.
   std::span<const PrefixTree::SegmentId> get_stacks() const { return stacks_; }
 
   uint64_t count_overhead_bytes() const {

@@ -101,6 +101,13 @@ class ThreadCollector final : public Collector {
     return render_to_parts(memory, [&](Output& output) { render_threads(format, output); });
   }
 
+  void run_trial_rendering(Format format, MemoryReservation& memory,
+                           const std::atomic<bool>& is_canceled) override {
+    merged_.merge_available_contents();
+    sets_.finish_states();
+    render_as_trial(memory, is_canceled, [&](Output& output) { render_threads(format, output); });
+  }
+
  private:
   void add_entry(const CollectedSets::State& state, const ThreadEntry& entry, uint32_t member_count) {
     const Digest slot_key = make_thread_key(entry.stack.digest, entry.role);
@@ -215,15 +222,17 @@ class ThreadCollector final : public Collector {
   }
 
   void render_threads(Format format, Output& output) {
-    exclude_incomplete_members();
+    if (!output.is_trial()) exclude_incomplete_members();
     std::vector<PrefixTree::SegmentId> stacks(classes_.size(), PrefixTree::kRoot);
     for (uint32_t index = 0; index < stacks.size(); ++index) {
       if (sets_.get_size(index) > 0) stacks[index] = merged_.get_stacks()[classes_[index].slot_index];
     }
-    output.release_bytes(count_slot_bytes());
-    slots_ = std::vector<ContentSlot>();
-    slot_keys_ = std::vector<SlotKey>();
-    slot_index_ = {};
+    if (!output.is_trial()) {
+      output.release_bytes(count_slot_bytes());
+      slots_ = std::vector<ContentSlot>();
+      slot_keys_ = std::vector<SlotKey>();
+      slot_index_ = {};
+    }
 
     CollectedSets::Union members(sets_);
     const auto count_members = [&](std::span<const uint32_t> indexes) -> uint64_t {

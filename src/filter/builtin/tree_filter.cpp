@@ -35,7 +35,7 @@ class TreeCollector final : public ClassCollector {
 
  private:
   void render_classes(Format format, Output& output) override {
-    merged_.apply_limit();
+    output.is_trial() ? merged_.merge_available_contents() : merged_.apply_limit();
     const std::span<const ContentSlot> slots = get_contents();
     std::vector<FoldedMembers> names = format_members(output, /*with_members=*/format != Format::kFolded);
     const auto count_members = [slots](std::span<const uint32_t> indexes) {

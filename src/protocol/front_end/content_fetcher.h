@@ -44,6 +44,8 @@ class ContentFetcher {
   uint64_t get_max_content_bytes() const { return max_content_bytes_; }
   // Returns whether every content has arrived or has no holder left.
   bool is_idle() const { return missing_content_count_ == 0 || batches_.empty(); }
+  // Unless it has, it uses the collector only within a call.
+  bool has_batches() const { return !batches_.empty(); }
   // Must precede destruction while the coordinator lives.
   void cancel_batches();
 

@@ -268,6 +268,7 @@ void GroupManager::render_first_read(const Path& path, const std::shared_ptr<Fir
   const ReadParameters parameters{
       .membership = read->membership,
       .filter = read->filter,
+      .operation = {.range = read->request.range, .filter = read->request.filter},
       .deadlines = coordinator_.compute_deadlines(path.options.timeout, path.options.skips_stragglers),
       .max_bytes = path.options.max_bytes,
       .key = compute_sharing_key(path),

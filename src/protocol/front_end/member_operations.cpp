@@ -2,6 +2,8 @@
 
 #include "protocol/front_end/background_merge.h"
 #include "protocol/front_end/content_fetcher.h"
+#include "protocol/front_end/early_expiry.h"
+#include "protocol/front_end/trial_rendering.h"
 
 namespace tgfs {
 namespace {
@@ -18,6 +20,7 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
       : coordinator_(coordinator),
         resources_(resources),
         parameters_(std::move(parameters)),
+        filter_name_(parameters_.operation.filter.name),
         on_done_(std::move(on_done)),
         number_(parameters_.first_read ? parameters_.first_read->request.number
                                        : coordinator.begin_operation()),
@@ -37,8 +40,8 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
     if (parameters_.filter->may_block()) {
       background_merge_ = std::make_shared<BackgroundMerge>(
           resources_.filter_jobs,
-          BackgroundMerge::Parameters{parameters_.operation.filter.name, parameters_.filter,
-                                      parameters_.deadlines.end, [this] { finish_if_idle(); }});
+          BackgroundMerge::Parameters{filter_name_, parameters_.filter, parameters_.deadlines.end,
+                                      [this] { finish_if_idle(); }});
     }
     if (parameters_.refusal) refused_nodes_ = parameters_.get_unknown_nodes();
     std::vector<PartialResult> known_results = std::move(parameters_.known_results);
@@ -56,6 +59,7 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
                                                [this] { allow_omission(); });
     // Timers of one time run in order, so `coverage_` is set when this one expires.
     deadline_timer_ = coordinator_.start_timer(parameters_.deadlines.end, [self] { self->finish_read(); });
+    if (parameters_.deadlines.skips_stragglers) skip_stuck_members(coordinator_, exchange_, number_);
     if (parameters_.is_abandoned) schedule_abandonment_check();
   }
 
@@ -87,6 +91,16 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
   }
 
   Status add_state(const RangeSet& nodes, std::string_view state) {
+    covered_node_count_ += nodes.size();
+    if (trial_ != nullptr) {
+      deferred_states_.emplace_back(nodes, state);
+      memory_->force_size(memory_->size() + state.size());
+      return {};
+    }
+    return collect_state(nodes, state);
+  }
+
+  Status collect_state(const RangeSet& nodes, std::string_view state) {
     Status status;
     if (background_merge_) {
       plugin_state_bytes_ += state.size();
@@ -99,6 +113,7 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
   }
 
   void fetch_new_contents() {
+    if (trial_ != nullptr) return;
     fetcher_.admit_new_contents(may_omit_);
     fetch_admitted_contents();
   }
@@ -124,6 +139,60 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
         memory_->reserve(size + render_bytes).and_then([&] { return memory_->resize(size); });
     if (!status) return fail_read(status.error());
     fetcher_.send_batches();
+    if (may_omit_ && !coverage_ && !has_trial_timer_ && !fetcher_.has_batches()) schedule_trial();
+  }
+
+  // The fetcher may be on the call stack, and about to send a batch.
+  void schedule_trial() {
+    // A later trial would delay the last responses, and could move their deadline only a little.
+    const TimePoint max_start_time = parameters_.deadlines.node - parameters_.deadlines.timeout / 8;
+    if (!parameters_.will_render || background_merge_ || coordinator_.get_time() > max_start_time) return;
+    has_trial_timer_ = true;
+    expiry_timer_ = coordinator_.start_timer(coordinator_.get_time(), [this] {
+      has_trial_timer_ = !coverage_ && !fetcher_.has_batches() && !is_quick_to_render(*collector_);
+      if (has_trial_timer_) start_trial();
+    });
+  }
+
+  TimePoint get_render_deadline() const {
+    return parameters_.deadlines.end + get_grace_period(parameters_.deadlines.timeout);
+  }
+
+  void start_trial() {
+    const auto self = shared_from_this();
+    const uint64_t awaited_count = coordinator_.find_exchange(exchange_).value().awaited_nodes.size();
+    const double scale =
+        1 + static_cast<double>(awaited_count) / static_cast<double>(covered_node_count_ + 1);
+    const auto trial = std::make_shared<TrialRendering>(
+        coordinator_, resources_,
+        TrialRendering::Parameters{filter_name_, parameters_.format, collector_, get_render_deadline(),
+                                   std::bind_front(&GroupRead::finish_trial, self, scale)});
+    trial_ = trial.get();
+    trial->start_trial();
+  }
+
+  // The final result will be about `scale` times as large.
+  void finish_trial(double scale, std::optional<Duration> duration) {
+    trial_ = nullptr;
+    for (const auto& [nodes, state] : std::exchange(deferred_states_, {})) {
+      if (!on_done_) return;
+      if (const Status status = collect_state(nodes, state); !status)
+        add_failure(late_failures_, {.error = status.error(), .nodes = nodes});
+    }
+    if (on_done_) fetch_new_contents();
+    finish_if_idle();
+    if (!on_done_) return;
+    const Duration render_time =
+        duration ? std::chrono::duration_cast<Duration>(*duration * scale) : parameters_.deadlines.timeout;
+    const Deadlines deadlines =
+        reserve_render_time(parameters_.deadlines, render_time, get_render_deadline());
+    if (deadlines.node == parameters_.deadlines.node) return;
+    expiry_timer_ = coordinator_.start_timer(deadlines.node, [this, margin = deadlines.end - deadlines.node] {
+      expire_members(
+          coordinator_, exchange_, number_,
+          {ETIMEDOUT, "blocked until the rest of the timeout was needed to render the large result"},
+          coordinator_.get_time() + margin);
+    });
   }
 
   // The choice of contents to omit waits for every state, but not for so long that no time is left to fetch.
@@ -137,12 +206,14 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
     if (parameters_.refusal)
       coverage.failures.push_back({Outcome::kTimedOut, *parameters_.refusal, refused_nodes_});
     coverage_ = std::move(coverage);
+    if (trial_ != nullptr) return trial_->cancel_trial();
     allow_omission();
     finish_if_idle();
   }
 
   void finish_if_idle() {
-    if (on_done_ && coverage_ && fetcher_.is_idle() && (!background_merge_ || background_merge_->is_idle()))
+    if (on_done_ && coverage_ && trial_ == nullptr && fetcher_.is_idle() &&
+        (!background_merge_ || background_merge_->is_idle()))
       finish_read();
   }
 
@@ -152,6 +223,9 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
     coordinator_.cancel_timer(omission_timer_);
     coordinator_.cancel_timer(abandonment_timer_);
     coordinator_.cancel_timer(deadline_timer_);
+    coordinator_.cancel_timer(expiry_timer_);
+    if (trial_ != nullptr) trial_->cancel_trial();
+    for (Failure& failure : late_failures_) add_failure(failures, std::move(failure));
     fetcher_.cancel_batches();
     coordinator_.end_operation(number_);
     // The first state of a collector needs no merge.
@@ -172,6 +246,10 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
     const ReadHandler on_done = end_read(coverage_.value().failures);
     Accounting accounting(*parameters_.membership, coordinator_.get_roster(), coverage_.value(),
                           parameters_.deadlines.timeout, /*is_write=*/false);
+    if (trial_ != nullptr) {
+      return on_done(
+          ReadResult{number_, memory_, parameters_.membership, parameters_.filter, std::move(accounting)});
+    }
     Status status = check_contributions(accounting);
     // Invariant: the result has the content of every `ok` member. A node can reply, and die before the fetch.
     accounting.exclude_members(collector_->find_members(ContentState::kMissing), Outcome::kTimedOut,
@@ -196,11 +274,12 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
   Coordinator& coordinator_;
   ReadResources& resources_;
   ReadParameters parameters_;
+  std::string filter_name_;
   ReadHandler on_done_;  // Empty once the read has ended.
   uint64_t number_;
   std::shared_ptr<MemoryReservation> memory_;
   bool has_first_states_;  // `collector_` comes from the first read.
-  std::unique_ptr<Collector> collector_;
+  std::shared_ptr<Collector> collector_;
   ContentFetcher fetcher_;
   std::shared_ptr<BackgroundMerge> background_merge_;  // For a filter that may block.
   uint64_t plugin_state_bytes_ = 0;
@@ -211,7 +290,13 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
   Coordinator::TimerId omission_timer_;
   Coordinator::TimerId abandonment_timer_;
   Coordinator::TimerId deadline_timer_;
+  Coordinator::TimerId expiry_timer_;  // Starts the trial rendering, and after that expires the members.
   bool may_omit_ = false;
+  bool has_trial_timer_ = false;     // Stays set once the trial has started.
+  TrialRendering* trial_ = nullptr;  // While it is set, a worker thread has `collector_`.
+  std::vector<std::pair<RangeSet, std::string>> deferred_states_;  // Those that arrive meanwhile.
+  std::vector<Failure> late_failures_;                             // Of those states.
+  uint64_t covered_node_count_ = 0;
 };
 
 // A member that did not get a later part of a write may have applied the earlier ones.

@@ -5,6 +5,7 @@
 
 #include "base/common/content_cache.h"
 #include "base/common/memory_budget.h"
+#include "base/common/parallel.h"
 #include "protocol/front_end/large_reads.h"
 #include "protocol/overlay/filter_jobs.h"
 

@@ -10,20 +10,6 @@ namespace {
 constexpr uint64_t kMaxEventLoopBytes = uint64_t{1} << 20;
 constexpr uint64_t kClassHeaderBytes = 64;
 
-bool is_small(Collector& collector) {
-  uint64_t byte_count = collector.count_repeated_bytes() + collector.count_overhead_bytes();
-  for (const ContentSlot& slot : collector.get_contents()) {
-    byte_count += slot.bytes.view.size() + kClassHeaderBytes;
-    if (byte_count > kMaxEventLoopBytes) return false;
-  }
-  return byte_count <= kMaxEventLoopBytes;
-}
-
-// A part of the margin between the last reply and the caller's timeout.
-Duration get_grace_period(const GroupOptions& options) {
-  return std::min<Duration>(options.timeout / 32, std::chrono::milliseconds(300));
-}
-
 // Promise 5: the call returns within its timeout, and still names the members that did not respond.
 Result<Report> render_late_report(const ReadResult& read, const GroupOptions& options) {
   Accounting accounting = read.accounting;
@@ -43,6 +29,19 @@ Result<Report> render_late_report(const ReadResult& read, const GroupOptions& op
 
 }  // namespace
 
+bool is_quick_to_render(Collector& collector) {
+  uint64_t byte_count = collector.count_repeated_bytes() + collector.count_overhead_bytes();
+  for (const ContentSlot& slot : collector.get_contents()) {
+    byte_count += slot.bytes.view.size() + kClassHeaderBytes;
+    if (byte_count > kMaxEventLoopBytes) return false;
+  }
+  return byte_count <= kMaxEventLoopBytes;
+}
+
+Duration get_grace_period(Duration timeout) {
+  return std::min<Duration>(timeout / 32, std::chrono::milliseconds(300));
+}
+
 void render_read_result(Coordinator& coordinator, FilterJobs& jobs, ReadResult result,
                         const GroupOptions& options, TimePoint deadline, Callback<Report> on_done) {
   const auto read = std::make_shared<ReadResult>(std::move(result));
@@ -58,7 +57,9 @@ void render_read_result(Coordinator& coordinator, FilterJobs& jobs, ReadResult r
   if (read->filter->may_block()) {
     run_filter_call<ContentParts>(coordinator, jobs, options.filter.name, deadline, render_output,
                                   std::move(send_report));
-  } else if (is_small(*read->collector)) {
+  } else if (!read->collector) {
+    on_done(render_late_report(*read, options));
+  } else if (is_quick_to_render(*read->collector)) {
     send_report(render_output());
   } else {
     // The worker thread may keep the collector and its memory beyond the report.
@@ -67,7 +68,7 @@ void render_read_result(Coordinator& coordinator, FilterJobs& jobs, ReadResult r
       on_done(render_late_report(*read, options));
     };
     run_filter_call<ContentParts>(coordinator, jobs, options.filter.name,
-                                  deadline + get_grace_period(options), render_output,
+                                  deadline + get_grace_period(options.timeout), render_output,
                                   std::move(send_report_or_outcomes));
   }
 }

@@ -16,8 +16,14 @@ struct ReadResult {
   std::shared_ptr<const Membership> membership;
   std::shared_ptr<Filter> filter;
   Accounting accounting;
-  std::shared_ptr<Collector> collector;
+  std::shared_ptr<Collector> collector;  // Null if a trial rendering still has it at the deadline.
 };
+
+// Returns whether the event loop may render the contents so far.
+bool is_quick_to_render(Collector& collector);
+// Returns the part of the margin between a read's deadline and its caller's `timeout` that a rendering may
+// use.
+Duration get_grace_period(Duration timeout);
 
 // Renders on a worker thread if the output is large or the filter may block. At `deadline`, the latter fails.
 // The former then has a little longer, after which its members have timed out. The report counts toward the

@@ -42,11 +42,18 @@ void CallScheduler::run_batch(const std::shared_ptr<CallBatch>& calls, TimePoint
   }
   if (deferred_calls.empty()) return on_done(std::move(results));
 
-  const auto batch = std::make_shared<PendingBatch>(PendingBatch{
-      calls, deadline, deadline - environment_.get_time(), std::move(results), 0, std::move(on_done)});
+  const TimePoint now = environment_.get_time();
+  const auto batch = std::make_shared<PendingBatch>(
+      PendingBatch{calls, deadline, deadline - now, std::move(results), 0, std::move(on_done), now});
   for (auto& [index, steps] : deferred_calls) enqueue_call(batch, index, std::move(steps));
   batches_.push_back(batch);
   finish_batches();
+}
+
+void CallScheduler::limit_stall(const CallBatch& calls, Duration max_stall_time, const Error& cause) {
+  for (const auto& batch : batches_) {
+    if (batch->calls.get() == &calls) batch->stall_limit = {max_stall_time, cause};
+  }
 }
 
 CallScheduler::Results CallScheduler::copy_results(const CallBatch& calls) const {
@@ -154,6 +161,7 @@ void CallScheduler::finish_first_call(uint64_t key, Result<Bytes> result) {
   // Invariant: a call that returns after its deadline changes no result. Its batch has moved `results` away.
   if (batch.on_done) batch.results[queue.front().index] = std::move(result);
   --batch.pending_count;
+  batch.progress_time = environment_.get_time();
   if (queue.front().device_id != 0) release_device(queue.front().device_id);
   queue.pop_front();
   if (queue.empty()) {
@@ -188,8 +196,14 @@ void CallScheduler::cancel_waiting_calls(const std::shared_ptr<PendingBatch>& ba
 }
 
 void CallScheduler::record_expiry(const std::shared_ptr<PendingBatch>& batch) {
+  const Duration unused_time = std::max(batch->deadline - environment_.get_time(), Duration{});
+  batch->timeout -= unused_time;
   for (auto& [key, queue] : queues_) {
     if (std::ranges::count(queue, batch, &QueuedCall::batch) == 0) continue;
+    for (const QueuedCall& call : queue) {
+      if (call.batch == batch && unused_time > Duration{})
+        batch->results[call.index] = tl::unexpected(batch->stall_limit.value().cause);
+    }
     QueuedCall& first = queue.front();
     first.expired_timeout = std::max(first.expired_timeout, batch->timeout);
     first.overdue_time = std::min(first.overdue_time, environment_.get_time() + kOverdueGracePeriod);
@@ -210,7 +224,7 @@ void CallScheduler::finish_batches() {
     start_workers(pass);
   }
   const auto is_finished = [now](const auto& batch) {
-    return batch->pending_count == 0 || batch->deadline <= now;
+    return batch->pending_count == 0 || batch->get_end_time() <= now;
   };
   // A callback may start another batch, so each search starts again.
   for (auto position = std::ranges::find_if(batches_, is_finished); position != batches_.end();
@@ -253,7 +267,7 @@ void CallScheduler::lower_wakeup(const std::list<QueuedCall>& queue) {
 
 TimePoint CallScheduler::get_wakeup() const {
   TimePoint wakeup = queues_.empty() ? kNever : queue_wakeup_;
-  for (const auto& batch : batches_) wakeup = std::min(wakeup, batch->deadline);
+  for (const auto& batch : batches_) wakeup = std::min(wakeup, batch->get_end_time());
   for (const RunningPass& running : passes_) wakeup = std::min(wakeup, running.check_time);
   return wakeup;
 }

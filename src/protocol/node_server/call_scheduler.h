@@ -6,6 +6,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/common/environment.h"
@@ -47,6 +48,9 @@ class CallScheduler {
   // Calls `on_done` once, when every call has returned or at `deadline`, possibly before it returns.
   void run_batch(const std::shared_ptr<CallBatch>& calls, TimePoint deadline,
                  std::function<void(Results)> on_done);
+  // Also ends the batch of `calls` once none of its calls has returned for `max_stall_time`. Its pending
+  // calls then have the error `cause`.
+  void limit_stall(const CallBatch& calls, Duration max_stall_time, const Error& cause);
   // Returns the results so far of `calls`, whose batch has not ended. A pending call has an error.
   Results copy_results(const CallBatch& calls) const;
   void advance_time();
@@ -54,13 +58,24 @@ class CallScheduler {
   bool is_idle() const { return queues_.empty(); }
 
  private:
+  struct StallLimit {
+    Duration max_time;
+    Error cause;
+  };
+
   struct PendingBatch {
+    TimePoint get_end_time() const {
+      return stall_limit ? std::min(deadline, progress_time + stall_limit->max_time) : deadline;
+    }
+
     std::shared_ptr<CallBatch> calls;
     TimePoint deadline;
     Duration timeout;
     Results results;  // For a pending call, the result if the deadline comes first.
     size_t pending_count = 0;
     std::function<void(Results)> on_done;  // Empty once called.
+    TimePoint progress_time;               // The start of the batch, or the return of its latest call.
+    std::optional<StallLimit> stall_limit;
   };
 
   struct QueuedCall {

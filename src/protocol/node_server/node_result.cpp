@@ -13,7 +13,8 @@ std::vector<Failure> collect_failures(NodeId node, std::span<const Result<Bytes>
     // after the deadline, so it is `unknown`; `code` still tells the two apart.
     if (code == kNotStartedCode) failure.error.code = ETIMEDOUT;
     if (is_write && (code == ETIMEDOUT || code == EINPROGRESS)) failure.outcome = Outcome::kUnknown;
-    if (!is_write && failure.error.code == ETIMEDOUT) failure.outcome = Outcome::kTimedOut;
+    if (!is_write && (failure.error.code == ETIMEDOUT || code == EINPROGRESS))
+      failure.outcome = Outcome::kTimedOut;
     add_failure(failures, std::move(failure));
   }
   return failures;

@@ -70,6 +70,10 @@ void NodeServer::handle_request(LinkId link, Request& request, Operation& operat
                               .result = make_node_result(context.node, std::move(parts)),
                               .is_admitted = true});
   }
+  if (const auto* expiry = std::get_if<ExpiryOperation>(&operation.body)) {
+    queries_.expire_batches(operation.number, *expiry);
+    return send_message(get_environment(), link, Reply{request.attempt, make_node_result(context.node, {})});
+  }
   // Invariant: an operation starts once. A retry or hedge arrives on another link, before or after the
   // result.
   const auto [position, is_new] = ledger_.try_emplace(id);
@@ -110,6 +114,7 @@ void NodeServer::start_operation(const OperationContext& context, OperationBody&
         } else if constexpr (std::is_same_v<Body, ClaimCheckOperation>) {
           claims_.check_claims(context, std::move(operation));
         } else if constexpr (!std::is_same_v<Body, FetchOperation> &&
+                             !std::is_same_v<Body, ExpiryOperation> &&
                              !std::is_same_v<Body, HealthCheckOperation> &&
                              !std::is_same_v<Body, ShutdownOperation>) {
           runner_.run_operation(context, std::move(operation));

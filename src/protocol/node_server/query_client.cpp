@@ -84,7 +84,23 @@ void QueryClient::run_batch(QueryingBatch batch) {
   const auto pending = std::make_shared<PendingBatch>(PendingBatch{std::move(batch)});
   scheduler_.run_batch(pending->batch.calls, pending->batch.deadline,
                        [pending](CallScheduler::Results results) { pending->results = std::move(results); });
-  if (!advance_batch(pending)) batches_.push_back(pending);
+  if (advance_batch(pending)) return;
+  batches_.push_back(pending);
+  if (const auto expiry = expiries_.find(pending->batch.operation_number); expiry != expiries_.end())
+    apply_expiry(pending->batch, expiry->second);
+}
+
+void QueryClient::expire_batches(uint64_t operation_number, const ExpiryOperation& expiry) {
+  expiries_[operation_number] = expiry;
+  for (const BatchPointer& pending : batches_) {
+    if (pending->batch.operation_number == operation_number) apply_expiry(pending->batch, expiry);
+  }
+}
+
+void QueryClient::apply_expiry(QueryingBatch& batch, const ExpiryOperation& expiry) {
+  scheduler_.limit_stall(*batch.calls, expiry.max_stall_time, expiry.cause);
+  if (!expiry.awaits_symbols)
+    batch.deadline = std::min(batch.deadline, environment_.get_time() + expiry.max_stall_time);
 }
 
 bool QueryClient::read_at_once(std::span<const EntryPointer> files, const ByteRange& range,
@@ -315,9 +331,12 @@ void QueryClient::set_session(const SessionState& session) {
   // Invariant: all nodes have the answers of one front end. A new one may assign other labels.
   if (std::exchange(epoch_, session.epoch) != session.epoch) {
     batches_.clear();
+    expiries_.clear();
     generation_ = 0;
     clear_answers();
   }
+  std::erase_if(expiries_,
+                [&](const auto& entry) { return !session.pending_operations.contains(entry.first); });
   raise_generation(session.answer_generation);
 }
 

@@ -78,6 +78,8 @@ class QueryClient {
   const std::shared_ptr<AnswerCache>& get_cache() const { return cache_; }
   // As CallScheduler::run_batch.
   void run_batch(QueryingBatch batch);
+  // Applies `expiry` to the present and future batches of an operation.
+  void expire_batches(uint64_t operation_number, const ExpiryOperation& expiry);
   // Appends the contents of `files` without a batch. Returns false unless all are decided at once, so a read
   // whose content is discarded must change no later one.
   bool read_at_once(std::span<const EntryPointer> files, const ByteRange& range, uint64_t operation_number,
@@ -109,6 +111,7 @@ class QueryClient {
   };
   using BatchPointer = std::shared_ptr<PendingBatch>;
 
+  void apply_expiry(QueryingBatch& batch, const ExpiryOperation& expiry);
   // Returns whether the batch has finished.
   bool advance_batch(const BatchPointer& pending);
   void advance_member(const BatchPointer& pending, size_t index, Member& member);
@@ -132,6 +135,7 @@ class QueryClient {
   std::shared_ptr<AnswerCache> cache_ = std::make_shared<AnswerCache>();
   DebugFileSearches searches_;
   std::list<BatchPointer> batches_;
+  std::map<uint64_t, ExpiryOperation> expiries_;  // Of pending operations, by number.
   uint64_t epoch_ = 0;
   uint64_t generation_ = 0;
 };

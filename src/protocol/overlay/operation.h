@@ -226,6 +226,16 @@ struct ContentPart {
   TGFS_FIELDS(slot_index, offset, bytes)
 };
 
+// No state. Has the number of a read, whose nodes then stop waiting for their members once none has
+// responded for `max_stall_time`.
+struct ExpiryOperation {
+  Duration max_stall_time{};
+  Error cause;  // For the remaining members.
+  bool awaits_symbols = false;
+
+  TGFS_FIELDS(max_stall_time, cause, awaits_symbols)
+};
+
 // No state. The node refuses all later writes.
 struct ShutdownOperation {
   StopPolicy stop_policy = StopPolicy::kResumeProven;
@@ -244,9 +254,10 @@ struct EventsOperation {
   TGFS_FIELDS(files)
 };
 
-using OperationBody = std::variant<LookupOperation, OpenOperation, ReadOperation, WriteOperation,
-                                   FetchOperation, ShutdownOperation, ResolveOperation, HealthCheckOperation,
-                                   PinOperation, EventsOperation, ClaimSurveyOperation, ClaimCheckOperation>;
+using OperationBody =
+    std::variant<LookupOperation, OpenOperation, ReadOperation, WriteOperation, FetchOperation,
+                 ShutdownOperation, ResolveOperation, HealthCheckOperation, PinOperation, EventsOperation,
+                 ClaimSurveyOperation, ClaimCheckOperation, ExpiryOperation>;
 
 struct Operation {
   SessionState session;

@@ -43,6 +43,20 @@ TEST_F(ProbeTest, EarlyReadAfterANodeHangsEndsEarly) {
   EXPECT_LT(get_latency(recorder_.read_group(group)), 30ms);
 }
 
+TEST_F(ProbeTest, EarlyReadSkipsAStuckMemberButNotItsNode) {
+  Group& early_group = open_group({.skips_stragglers = true});
+  Group& group = open_group();
+  scheduler_.run_for(1s);
+  get_process(0).needs_worker = true;
+  get_process(0).stuck_until = scheduler_.get_time() + 3s;
+  for (int count = 0; count < 2; ++count) {
+    const Operation& read = recorder_.read_group(early_group);
+    EXPECT_EQ(get_outcomes(read), "ok=1-15 timed_out=0");
+    EXPECT_LT(get_latency(read), 500ms);
+  }
+  EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15");
+}
+
 TEST_F(ProbeTest, EarlyReadAfterANodeHangsWithItsRelayEndsEarly) {
   Group& group = open_group({.skips_stragglers = true});
   pause_daemon(kNode0);
@@ -75,9 +89,10 @@ TEST_F(ProbeTest, EarlyOpenFixesTheMembershipWithoutTheStraggler) {
   EXPECT_TRUE(get_process(0).writes.empty());
 }
 
-TEST_F(ProbeTest, EarlyReadAwaitsASlowMemberAndANodeThatOnlyItsRelayCannotReach) {
+TEST_F(ProbeTest, EarlyReadAwaitsMembersThatProgressAndANodeThatOnlyItsRelayCannotReach) {
   Group& group = open_group({.skips_stragglers = true});
-  get_process(15).delay = 2s;
+  get_process(14).delay = 350ms;
+  get_process(15).delay = 700ms;
   network_.block_route(kLeafRelay, kNode0);
   EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15");
 }

@@ -273,6 +273,44 @@ TEST(RenderTest, LargeResultLeavesASlowMemberItsWholeTime) {
   EXPECT_EQ(scheduler.get_violation().value_or(""), "");
 }
 
+// Each rank has its own stack of 1 MiB, and a rendering takes `render_time`.
+std::pair<std::string, Duration> read_large_result(Duration render_time, Duration rank_delay) {
+  Scheduler scheduler(/*seed=*/1, /*is_tracing=*/false);
+  Cluster cluster(scheduler,
+                  {.model = {.node_count = 8, .rank_count = 16, .class_count = 16, .stack_bytes = 1 << 20}});
+  Recorder recorder(scheduler, cluster);
+  cluster.launch();
+  const Operation& open = recorder.open_group({.file = "stack"});
+  EXPECT_TRUE(scheduler.run_until([&] { return open.has_returned(); }, 1min));
+  scheduler.run_for(1s);
+  cluster.get_daemon(kFrontEndHost).worker_delay = render_time;
+  ModelProcess& process = cluster.get_model().get_latest_process(0);
+  process.needs_worker = true;
+  process.slow_until = process.stuck_until = scheduler.get_time() + rank_delay;
+  const Operation& read = recorder.read_group(*open.group);
+  EXPECT_TRUE(scheduler.run_until([&] { return read.has_returned(); }, 1min));
+  EXPECT_EQ(scheduler.get_violation().value_or(""), "");
+  std::vector<std::string> ok_members;
+  for (const auto& [member, outcome] : read.outcomes) {
+    if (outcome == "ok") ok_members.push_back(member);
+  }
+  return {fold_names(ok_members), read.return_time - read.issue_time};
+}
+
+TEST(RenderTest, StuckMemberOfALargeResultCostsNoOtherMember) {
+  for (const Duration render_time : {100ms, 500ms, 900ms, 1500ms}) {
+    const auto [ok_members, latency] = read_large_result(render_time, 1min);
+    EXPECT_EQ(ok_members, "1-15") << format_duration(render_time);
+    EXPECT_LT(latency, 5s);
+  }
+}
+
+TEST(RenderTest, SlowMemberOfALargeResultHasTheTimeThatTheRenderingLeaves) {
+  // The first delay ends during the trial rendering.
+  for (const Duration rank_delay : {1500ms, 2500ms, 3800ms})
+    EXPECT_EQ(read_large_result(600ms, rank_delay).first, "0-15") << format_duration(rank_delay);
+}
+
 TEST(RenderTest, SlowRenderingEndsAtTheDeadlineWithAPartialResult) {
   Scheduler scheduler(/*seed=*/1, /*is_tracing=*/false);
   Cluster cluster(scheduler,

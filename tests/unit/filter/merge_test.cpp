@@ -77,6 +77,29 @@ RC_GTEST_PROP(Merge, AnyTreeEqualsTheSequence, (uint32_t seed)) {
   }
 }
 
+RC_GTEST_PROP(Merge, TrialRenderingChangesNoResult, (uint32_t seed)) {
+  std::mt19937 generator(seed);
+  const Contents contents = generate_contents(generator);
+  for (const char* options : {"classes", "tree", "threads", "concat"}) {
+    const auto filter = create_filter(options).value();
+    const LocalRead read = map_contents(*filter, contents).value();
+    Format format = std::array{Format::kText, Format::kJson, Format::kFolded}[generator() % 3];
+    if (!filter->supports_format(format)) format = Format::kText;
+    const auto collector = filter->create_collector(read.get_members(), GroupOptions().max_bytes);
+    const size_t trial_index = generator() % contents.size();
+    for (size_t index = 0; index < contents.size(); ++index) {
+      RC_ASSERT(collector->add_state(read.get_node_states()[index]).has_value());
+      if (index != trial_index) continue;
+      if (generator() % 2 == 0) read.fetch_contents(*collector);
+      MemoryReservation memory(get_process_budget());
+      collector->run_trial_rendering(format, memory, /*is_canceled=*/generator() % 4 == 0);
+    }
+    read.fetch_contents(*collector);
+    RC_ASSERT(join_chunks(collector->render(format).value()) ==
+              read.render_states(read.get_node_states(), format).value());
+  }
+}
+
 RC_GTEST_PROP(Merge, ClassesEqualAReferenceWhenNodesAreAbsent, (uint32_t seed)) {
   std::mt19937 generator(seed);
   const auto filter = create_filter("classes:field=y").value();
