@@ -246,3 +246,14 @@ largest relay at 136 MiB.
 
 Not covered: plug-ins, hung file systems, a front-end restart or a `down` during a partition at 160,000 nodes, and invariants 7 to 9.
 Invariant 11 was checked on two jobs only.
+
+## Measured stalls instead of allowances
+
+On a saturated host, the checker had two allowances: three timeouts a history without any fault, and no liveness rule at all for a call with
+`stragglers=skip` that had skipped anything. Both would hide a real bug on an idle host too.
+
+The recorder now samples `schedstat` of the session's daemons and of its clients, their uninterruptible sleeps, and each CPU's steal time. A timeout needs
+0.125 s of such stalls of the front end and the client in the call's last third, which is half of what it takes. A skipped healthy node needs 0.1 s of one
+daemon's, and only that node's absence is excused. The recorder can't tell a forked node server's name, so any daemon's stall counts.
+
+The cuts of the `network` scenario dropped only TCP, which the datagrams repair. Two of three now drop UDP too.

@@ -6,7 +6,6 @@ from collections.abc import Iterator
 from tgfs_history.events import SUPERVISED_ROLE, Event, Fault, History, Violation
 
 DEADLINE_TOLERANCE_S = 0.25  # A client waits this long after a call's deadline.
-MAX_UNSCHEDULED_CALL_COUNT = 3
 MIN_MEDIAN_CALL_COUNT = 8
 MAX_MEDIAN_EXCESS_S = 0.1
 
@@ -86,13 +85,18 @@ def _has_served_another_call(timeout: Event, events: list[Event]) -> bool:
     )
 
 
-def check_errors(history: History, tolerance_s: float) -> Iterator[Violation]:
-    """Only a front end that hangs, or has crashed without a supervisor, gives no result.
+def _is_stall_error(event: Event, history: History) -> bool:
+    """Return whether the measured stalls of the front end and the clients explain the error of `event`."""
+    if not _is_full_timeout(event) or _has_served_another_call(event, history.events):
+        return False
+    start = event.start + event.timeout_s * 2 / 3
+    stall_s = sum(history.sum_stalls(role, start, event.end) for role in ("front_end", "client"))
+    return stall_s >= DEADLINE_TOLERANCE_S / 2
 
-    If `tolerance_s` allows it, a few calls may time out on a front end that served nobody meanwhile.
-    """
+
+def check_errors(history: History) -> Iterator[Violation]:
+    """Only a front end that hangs, is not scheduled, or has crashed without a supervisor gives no result."""
     connection_times: dict[int, float] = {}
-    unscheduled_count = MAX_UNSCHEDULED_CALL_COUNT if tolerance_s > DEADLINE_TOLERANCE_S else 0
     for event in history.events:
         if event.kind == "connect":
             connection_times[event.client] = event.start
@@ -100,11 +104,5 @@ def check_errors(history: History, tolerance_s: float) -> Iterator[Violation]:
             continue
         if _compute_overlap(history.faults, "kill", connection_times[event.client], event.end):
             continue
-        if (
-            _is_full_timeout(event)
-            and unscheduled_count > 0
-            and not _has_served_another_call(event, history.events)
-        ):
-            unscheduled_count -= 1
-            continue
-        yield Violation("promise 5", f"{event}: failed with {event.error}: {event.message}")
+        if not _is_stall_error(event, history):
+            yield Violation("promise 5", f"{event}: failed with {event.error}: {event.message}")

@@ -1,5 +1,6 @@
 """The records of a history, and their files. Times are seconds of CLOCK_MONOTONIC."""
 
+import collections
 import contextlib
 import errno
 import gzip
@@ -13,6 +14,7 @@ from typing import TextIO
 from tgfs_testing import Json
 
 FAULTS_FILE_NAME = "faults.json"
+STALLS_FILE_NAME = "stalls.json"
 SIGNAL_COUNTS_FILE_NAME = "signal_counts.json"
 # The role in a Fault of a front end that its supervisor replaces. Unlike `front_end`, it excuses no absence.
 SUPERVISED_ROLE = "supervised_front_end"
@@ -92,6 +94,20 @@ class Fault:
 
 
 @dataclass(frozen=True)
+class Stall:
+    """The host kept a thread from running for `duration_s`, somewhere between `start` and `end`.
+
+    `role` is client, front_end (with the mount), daemon (a relay or node server), or host for any thread.
+    """
+
+    role: str
+    thread_id: int
+    start: float
+    end: float
+    duration_s: float
+
+
+@dataclass(frozen=True)
 class Violation:
     promise: str
     message: str
@@ -104,6 +120,16 @@ class History:
     events: list[Event]
     faults: list[Fault] = field(default_factory=list)
     signal_counts: dict[str, dict[str, int]] = field(default_factory=dict)
+    stalls: list[Stall] = field(default_factory=list)
+
+    def sum_stalls(self, role: str, start: float, end: float) -> float:
+        """Return the longest time for which one thread of `role` can have stalled from `start` to `end`."""
+        sums_s: dict[tuple[str, int], float] = collections.defaultdict(float)
+        for stall in self.stalls:
+            overlap_s = min(end, stall.end) - max(start, stall.start)
+            if stall.role in (role, "host") and overlap_s > 0:
+                sums_s[stall.role, stall.thread_id] += min(stall.duration_s, overlap_s)
+        return sums_s.pop(("host", 0), 0) + max(sums_s.values(), default=0)
 
 
 def load_history(directory: Path) -> History:
@@ -115,6 +141,8 @@ def load_history(directory: Path) -> History:
     history.events.sort(key=lambda event: event.start)
     if (path := directory / FAULTS_FILE_NAME).exists():
         history.faults = [Fault(**values) for values in json.loads(path.read_text())]
+    if (path := directory / STALLS_FILE_NAME).exists():
+        history.stalls = [Stall(**values) for values in json.loads(path.read_text())]
     if (path := directory / SIGNAL_COUNTS_FILE_NAME).exists():
         history.signal_counts = json.loads(path.read_text())
     return history

@@ -132,9 +132,11 @@ def _format_cut_rules(kind: str, generator: random.Random) -> str:
     peers = ", ".join(f"192.0.2.{number}" for number in generator.sample(numbers, peer_count))
     matches = {"input": "iif != lo ip saddr", "output": "oif != lo ip daddr"}
     verdict = "reject with tcp reset" if kind == "reset" else "drop"
+    # The daemons repair a cut of TCP alone with datagrams.
+    protocols = "tcp" if kind == "reset" else generator.choice(("tcp", "{ tcp, udp }", "{ tcp, udp }"))
     chains = (
         f"chain {hook} {{ type filter hook {hook} priority 0; "
-        f"{matches[hook]} {{ {peers} }} ip protocol tcp {verdict}; }};"
+        f"{matches[hook]} {{ {peers} }} ip protocol {protocols} {verdict}; }};"
         for hook in CUT_DIRECTIONS[kind]
     )
     return f"table inet cut {{ {' '.join(chains)} }}"

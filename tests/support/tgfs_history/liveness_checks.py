@@ -1,7 +1,6 @@
 """Checks that healthy members contribute. A system that names every member as absent keeps all promises."""
 
 from collections.abc import Iterator
-from itertools import filterfalse
 
 from tgfs_history.events import SUPERVISED_ROLE, Event, Fault, History, Violation
 from tgfs_testing import expand_names
@@ -9,21 +8,55 @@ from tgfs_testing import expand_names
 MIN_TIMEOUT_S = 4
 NODE_RECOVERY_S = 3
 NETWORK_RECOVERY_S = 15
+# stragglers=skip gives up a node that has been silent for 0.12 s, which can have begun before the call.
+MIN_SKIPPED_STALL_S = 0.1
+STRAGGLER_MEMORY_S = 1
 
 
-def _may_have_skipped_stragglers(event: Event) -> bool:
-    """A busy host can make a healthy node a straggler. The promises hold for such a call too."""
-    has_straggler = any(error["error"] == "EINPROGRESS" for error in event.report.get("errors", ()))
-    return ":stragglers=skip" in event.path and (has_straggler or not event.report)
+def _may_skip_healthy_node(history: History, call: Event) -> bool:
+    """A node server that the host does not schedule is a straggler, like a paused one."""
+    return (
+        ":stragglers=skip" in call.path
+        and history.sum_stalls("daemon", call.start - STRAGGLER_MEMORY_S, call.end) >= MIN_SKIPPED_STALL_S
+    )
+
+
+def _find_group_opens(history: History) -> dict[str, Event]:
+    return {
+        event.group: event
+        for event in history.events
+        if event.kind == "select" or (event.kind == "open" and event.descriptor == event.group)
+    }
+
+
+def _iterate_absences(history: History, event: Event, group_open: Event) -> Iterator[tuple[Event, str, str]]:
+    """Yield the call, node and cause of each absence in the report of `event`, unless a stall explains it."""
+    missing_nodes = set(expand_names(event.report["missing_nodes"]))
+    causes = {}
+    for error in event.report["errors"]:
+        for node in expand_names(error["nodes"]):
+            is_from_open = node in missing_nodes and not error["members"]
+            causes[node, is_from_open, error["error"]] = error["message"]
+    for node in missing_nodes - {node for node, is_from_open, _ in causes if is_from_open}:
+        causes[node, True, ""] = "missing"
+    for (node, is_from_open, code), message in causes.items():
+        call = group_open if is_from_open else event
+        if code != "EINPROGRESS" or not _may_skip_healthy_node(history, call):
+            yield call, node, message
 
 
 def check_completeness(history: History) -> Iterator[Violation]:
-    for event in filterfalse(_may_have_skipped_stragglers, history.events):
+    group_opens = _find_group_opens(history)
+    for event in history.events:
         if event.is_partial:
             yield Violation("liveness", f"{event}: the answer is partial: missing {event.missing_nodes}")
-        elif event.error == "EHOSTUNREACH" or event.report.get("status") == "partial":
-            cause = event.message or event.report["errors"] or f"missing {event.report['missing_nodes']}"
-            yield Violation("liveness", f"{event}: a member is absent: {str(cause)[:300]}")
+        elif event.error == "EHOSTUNREACH" and not _may_skip_healthy_node(history, event):
+            yield Violation("liveness", f"{event}: a member is absent: {event.message}")
+        elif event.report.get("status") == "partial":
+            is_early = any(error["error"] == "EINPROGRESS" for error in event.report["errors"])
+            if not is_early or any(_iterate_absences(history, event, group_opens[event.group])):
+                cause = event.report["errors"] or f"missing {event.report['missing_nodes']}"
+                yield Violation("liveness", f"{event}: a member is absent: {str(cause)[:300]}")
 
 
 def _is_absence_explained(faults: list[Fault], node: str, event: Event, group_open: Event) -> bool:
@@ -45,11 +78,8 @@ def _is_absence_explained(faults: list[Fault], node: str, event: Event, group_op
 
 def check_absences(history: History) -> Iterator[Violation]:
     """Each absent node needs a fault of its own or of the front end; never of a relay or of another node."""
-    group_opens: dict[str, Event] = {}
+    group_opens = _find_group_opens(history)
     for event in history.events:
-        if event.kind == "select" or (event.kind == "open" and event.descriptor == event.group):
-            group_opens[event.group] = event
-    for event in filterfalse(_may_have_skipped_stragglers, history.events):
         for node in expand_names(event.missing_nodes):
             if not _is_absence_explained(history.faults, node, event, event):
                 yield Violation("liveness", f"{event}: the healthy node {node} is missing")
@@ -66,8 +96,7 @@ def check_absences(history: History) -> Iterator[Violation]:
                 yield Violation("liveness", f"{event}: a healthy front end has not responded")
             continue
         group_open = group_opens[event.group]
-        absences = [(event, error["nodes"], error["message"]) for error in event.report["errors"]]
-        for call, nodes, cause in (*absences, (group_open, event.report["missing_nodes"], "missing")):
-            for node in expand_names(nodes) if call.timeout_s >= MIN_TIMEOUT_S else ():
-                if not _is_absence_explained(history.faults, node, call, group_open):
-                    yield Violation("liveness", f"{call}: the healthy node {node} is absent: {cause}")
+        for call, node, cause in _iterate_absences(history, event, group_open):
+            is_explained = _is_absence_explained(history.faults, node, call, group_open)
+            if call.timeout_s >= MIN_TIMEOUT_S and not is_explained:
+                yield Violation("liveness", f"{call}: the healthy node {node} is absent: {cause}")

@@ -12,9 +12,11 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from tgfs_history.client import Client
+from tgfs_history.events import STALLS_FILE_NAME
 from tgfs_history.interfaces import LibraryInterface
 from tgfs_history.options import Job, RecorderOptions
 from tgfs_history.rank_sets import count_ranks
+from tgfs_history.stall_monitor import StallMonitor
 from tgfs_history.stop_client import StopClient
 from tgfs_testing import Json, wait_until
 
@@ -52,7 +54,11 @@ def run_clients(options: RecorderOptions, client_type: ClientType = Client) -> I
     """Start the clients, yield a function that says whether any still runs, and wait for them."""
     job = _describe_job(options)
     options.output_directory.mkdir(parents=True, exist_ok=True)
-    with ProcessPoolExecutor(options.client_count, multiprocessing.get_context("spawn")) as executor:
+    monitor = StallMonitor(options.session)
+    with (
+        ProcessPoolExecutor(options.client_count, multiprocessing.get_context("spawn")) as executor,
+        monitor.run_in_background(),
+    ):
         paths = [
             options.output_directory / f"client{index}.jsonl.gz" for index in range(options.client_count)
         ]
@@ -64,3 +70,5 @@ def run_clients(options: RecorderOptions, client_type: ClientType = Client) -> I
         yield lambda: not all(client.done() for client in clients)
         for client in clients:
             client.result()
+    stalls = [vars(stall) for stall in monitor.stalls]
+    (options.output_directory / STALLS_FILE_NAME).write_text(json.dumps(stalls))

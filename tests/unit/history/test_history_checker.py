@@ -5,7 +5,7 @@ import itertools
 import pytest
 
 from tgfs_history.checker import check_history
-from tgfs_history.events import SUPERVISED_ROLE, Event, Fault, History
+from tgfs_history.events import SUPERVISED_ROLE, Event, Fault, History, Stall
 from tgfs_history.mark_encoder import MarkEncoder
 from tgfs_history.rank_sets import count_ranks
 
@@ -229,13 +229,39 @@ def test_pause_does_not_explain_an_early_timeout_or_a_hang(history, call_duratio
     history.expect_violation("promise 5", "ETIMEDOUT")
 
 
-def test_tolerance_excuses_no_timeout_at_a_front_end_that_serves_others(history):
+@pytest.mark.parametrize(
+    ("role", "offset_s", "duration_s", "is_explained"),
+    [
+        ("front_end", 4.9, 0.3, True),
+        ("host", 4.9, 0.3, True),
+        ("front_end", 4.9, 0.05, False),
+        ("front_end", 1, 0.3, False),
+        ("daemon", 4.9, 0.3, False),
+    ],
+)
+def test_only_a_measured_stall_excuses_a_timeout(history, role, offset_s, duration_s, is_explained):
     read = history.add_event("read", "a", error="ETIMEDOUT")
     read.end = read.start + 5.26
-    assert check_history(history, tolerance_s=2) == []
+    assert check_history(history, tolerance_s=2) != []
+    history.stalls = [Stall(role, 0, read.start + offset_s, read.start + offset_s + 0.4, duration_s)]
+    assert (check_history(history, tolerance_s=2) == []) == is_explained
     other_read = history.read_sum("b", 28)
     other_read.start, other_read.end = read.start + 5.1, read.start + 5.15
     assert ["ETIMEDOUT" in violation.message for violation in check_history(history, tolerance_s=2)] == [True]
+
+
+@pytest.mark.parametrize("expect_complete", [False, True])
+def test_only_a_measured_stall_excuses_a_skipped_node(history, expect_complete):
+    history.faults = [] if expect_complete else [Fault("pause", "relay", "relay0", 0, 1e6)]
+    read = history.read_sum("a", 21, ok="0-6", timed_out="7")
+    read.path = "jobs/sim/@all:stragglers=skip/status"
+    error = read.report["errors"][0]
+    error["error"] = "EINPROGRESS"
+    assert check_history(history, expect_complete=expect_complete) != []
+    history.stalls = [Stall("daemon", 1, read.start, read.end, 0.5)]
+    assert check_history(history, expect_complete=expect_complete) == []
+    read.report["errors"].append(error | {"nodes": "sim2", "error": "EHOSTDOWN"})
+    assert any(item.promise == "liveness" for item in check_history(history, 0, expect_complete))
 
 
 @pytest.mark.parametrize(("kind", "is_explained"), [("kill", True), ("pause", False), ("cut_both", False)])
