@@ -12,6 +12,7 @@
 #include "tgfs/file_tools/file_tools.h"
 #include "tgfs/launch/commands.h"
 #include "tgfs/remote/commands.h"
+#include "tgfs/share/share_command.h"
 #include "tgfs/stacks/crash_monitor.h"
 #include "tgfs/stacks/gdb_command.h"
 #include "tgfs/stacks/stacks_command.h"
@@ -31,6 +32,7 @@ int main(int argument_count, char** arguments) {
   // One line for each module's subcommands, in the order of the help text.
   tgfs::add_launch_commands(command_line);
   tgfs::add_remote_commands(command_line);
+  tgfs::add_share_command(command_line);
   tgfs::add_file_commands(command_line);
   tgfs::add_stacks_command(command_line);
   tgfs::add_diagnose_command(command_line);

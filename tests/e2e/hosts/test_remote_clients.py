@@ -7,46 +7,12 @@ import subprocess
 import pytest
 from host_network import HOME_DIRECTORY, HOSTS, SHARED_DIRECTORY
 
-from tgfs_testing import BUILD_DIRECTORY, SOURCE_DIRECTORY, wait_until
+from tgfs_testing import wait_until
+from tgfs_testing.python_client import PythonClient, install_python_client
 
 HOST = HOSTS[0]
 ADDRESS = f"ssh://{HOST}/~/remote"
 SESSION_OPTION = f"--session={HOME_DIRECTORY}/remote"
-
-# Evaluates each line of its input, and prints the value or the error number.
-INTERPRETER = """\
-import json, os, sys, tgfs
-variables = {"os": os, "session": tgfs.Session(sys.argv[1])}
-for line in sys.stdin:
-    try:
-        value = eval(line, variables)
-    except OSError as error:
-        value = {"errno": error.errno}
-    print(json.dumps(value, default=str), flush=True)
-"""
-
-
-class PythonClient:
-    def __init__(self, network):
-        module_directory = network.get_path("python/tgfs")
-        module_directory.mkdir(parents=True, exist_ok=True)
-        for path in [*(SOURCE_DIRECTORY / "python/tgfs").glob("*.py"), BUILD_DIRECTORY / "lib/libtgfs.so.0"]:
-            (module_directory / path.name).write_bytes(path.read_bytes())
-        script = network.write_file("python/client.py", INTERPRETER)
-        self._process = network.start_command("python3", script, ADDRESS, stdin=subprocess.PIPE)
-
-    def send(self, expression):
-        print(expression, file=self._process.stdin, flush=True)
-
-    def receive(self):
-        return json.loads(self._process.stdout.readline() or pytest.fail(self._process.stderr.read()))
-
-    def evaluate(self, expression):
-        self.send(expression)
-        return self.receive()
-
-    def close(self):
-        self._process.communicate(timeout=30)
 
 
 @pytest.fixture
@@ -60,7 +26,9 @@ def network(network):
 
 @pytest.fixture
 def client(network):
-    python_client = PythonClient(network)
+    install_python_client(network.get_path("python"))
+    script = f"{SHARED_DIRECTORY}/python/client.py"
+    python_client = PythonClient(network.start_command("python3", script, ADDRESS, stdin=subprocess.PIPE))
     yield python_client
     python_client.close()
 
@@ -146,7 +114,7 @@ def test_dropped_connections_lose_and_repeat_no_write(network, client):
 def test_write_that_timed_out_in_an_outage_does_not_run_later(network, client):
     client.evaluate("(control := session.open('jobs/sim/@all/ctl', os.O_RDWR, timeout='2s'))")
     with network.drop_packets([HOST]):
-        assert client.evaluate("control.write('stop')") == {"errno": 110}
+        assert client.evaluate("control.write('stop')") == "ETIMEDOUT"
     states = client.evaluate("session.read_bytes('jobs/sim/@all:field=state:timeout=60s/status').decode()")
     assert "running" in states
     assert "stopped" not in states
@@ -157,7 +125,7 @@ def test_open_group_continues_at_the_next_front_end(network, client):
     network.run_command("kill", "-KILL", read_front_end_pid(network), host=HOST)
     assert wait_until(lambda: client.evaluate("group.read().is_complete") is True)
     network.run_command("tgfs", "down", SESSION_OPTION, host=HOST)
-    assert client.evaluate("group.read()") == {"errno": 107}
+    assert client.evaluate("group.read()") == "ENOTCONN"
 
 
 def test_exit_of_a_client_releases_its_groups(network, client):
@@ -185,3 +153,11 @@ def test_mount_outlives_its_connection_and_ends_with_the_session(network):
     assert lines[1] == "state: stopped"
     network.run_command("tgfs", "down", SESSION_OPTION, host=HOST)
     wait_until(lambda: "/run/mnt" not in network.run_command("cat", "/proc/mounts").stdout)
+
+
+def test_guest_on_another_host_needs_no_login(network):
+    arguments = ["share", SESSION_OPTION, "--job=sim", "--expires=10m", "--listen=0.0.0.0"]
+    credential = network.write_file("guest", network.run_command("tgfs", *arguments, host=HOST).stdout, 0o600)
+    expected = network.run_command("tgfs", "stacks", SESSION_OPTION, host=HOST).stdout
+    guest_command = ["env", "TGFS_SSH_COMMAND=false", "tgfs", "--connect", credential, "stacks"]
+    assert network.run_command(*guest_command, host=HOSTS[1]).stdout == expected

@@ -1,0 +1,1 @@
+tgfs_add_module(share tgfs_client tgfs_remote)

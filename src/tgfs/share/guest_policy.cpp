@@ -1,0 +1,242 @@
+#include "tgfs/share/guest_policy.h"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <deque>
+#include <map>
+
+namespace tgfs::share {
+namespace {
+
+namespace protocol = client_protocol;
+
+constexpr uint64_t kMaxRequestBytes = uint64_t{512} << 10;
+constexpr int kSystemOpenFlags = (1 << 23) - 1;  // Those of open(2). The higher bits are tgfs's own.
+constexpr int kAllowedOpenFlags = kSystemOpenFlags | kReadAtOpenFlag | kSurveyStatesFlag | kSurveyJobsFlag;
+
+template <typename Type, typename... Candidates>
+constexpr bool kIsAnyOf = (std::is_same_v<Type, Candidates> || ...);
+
+// A guest has only the `ticket` of a file's checkpoint: a forged one could restore another client's group.
+struct GuestFile {
+  std::string path;
+  int flags = 0;
+  bool is_writable = false;
+  std::string ticket;  // Empty until the open has succeeded.
+  protocol::OpenRequest::Reply opened;
+};
+
+// What the response to a call needs.
+struct PendingCall {
+  std::optional<protocol::FileId> file;
+  // Returns the body for the guest. Without it, the body stays as it is.
+  std::function<Result<std::string>(std::string_view body)> filter;
+};
+
+// Returns a filter that passes a reply to `change`, and leaves an error as it is.
+template <typename Reply, typename Function>
+auto make_reply_filter(Function change) {
+  return [change = std::move(change)](std::string_view bytes) {
+    return decode_value<protocol::ReplyBody<Reply>>(bytes).map([&](protocol::ReplyBody<Reply> body) {
+      if (Reply* reply = std::get_if<1>(&body)) change(*reply);
+      return encode_value(body);
+    });
+  };
+}
+
+struct SharedState {
+  Grant grant;
+  size_t file_count = 0;
+  size_t call_count = 0;
+  uint64_t ticket_count = 0;
+  std::deque<GuestFile> restorable_files;  // Of the latest streams that have ended.
+};
+
+class GuestPolicy final : public remote::RequestPolicy {
+ public:
+  explicit GuestPolicy(std::shared_ptr<SharedState> state) : state_(std::move(state)) {}
+  GuestPolicy(const GuestPolicy&) = delete;
+  GuestPolicy& operator=(const GuestPolicy&) = delete;
+
+  ~GuestPolicy() override {
+    state_->call_count -= calls_.size();
+    state_->file_count -= files_.size();
+    std::deque<GuestFile>& restorable = state_->restorable_files;
+    for (auto& [id, file] : files_) {
+      if (!file.ticket.empty()) restorable.push_back(std::move(file));
+    }
+    while (restorable.size() > 2 * kMaxGuestFileCount) restorable.pop_front();
+  }
+
+  uint64_t get_max_request_bytes() const override { return kMaxRequestBytes; }
+
+  Result<protocol::Request> admit_request(protocol::CallId id, const protocol::Request& request) override {
+    const auto admit = [this, id]<typename Message>(Message message) -> Result<protocol::Request> {
+      // A call without a response would escape the limit.
+      constexpr bool kHasReply = requires { typename Message::Reply; };
+      if (kHasReply == (id == protocol::kNoCall) || id == protocol::kBarrierCall || calls_.contains(id))
+        return make_error(EINVAL, "the call ID {} is not valid for this request", id);
+      const bool is_first_request = !std::exchange(has_request_, true);
+      if (kHasReply && state_->call_count >= kMaxGuestCallCount && !is_first_request)
+        return make_error(EBUSY, "a credential has at most {} pending calls", kMaxGuestCallCount);
+      PendingCall call;
+      if constexpr (requires { message.file; }) {
+        if (!files_.contains(message.file)) return make_error(ESTALE, "the file is not open; open it again");
+        call.file = message.file;
+      }
+      if (const Status status = check_request(message, call); !status) return forward_error(status);
+      if (kHasReply) {
+        calls_[id] = std::move(call);
+        ++state_->call_count;
+      }
+      return message;
+    };
+    return std::visit(admit, request);
+  }
+
+  Result<std::string> filter_response(protocol::CallId id, std::string body) override {
+    const auto call = calls_.extract(id);
+    if (call.empty()) return body;  // The refusal of the connection, or a barrier.
+    --state_->call_count;
+    return call.mapped().filter ? call.mapped().filter(body) : body;
+  }
+
+ private:
+  // Each overload may change the request.
+  template <typename Message>
+  Status check_request(Message& /*request*/, PendingCall& /*call*/) {
+    // They only read from an open file, or concern the connection itself.
+    if (kIsAnyOf<Message, protocol::HelloRequest, protocol::ReadRequest, protocol::WaitRequest,
+                 protocol::VersionRequest, protocol::EarliestTimeRequest, protocol::FormatNodesRequest,
+                 protocol::BarrierRequest>)
+      return {};
+    return make_error(
+        EACCES, "the credential for the job '{}' allows no named group and no query or change of the session",
+        state_->grant.get_job());
+  }
+
+  Status check_request(protocol::StatRequest& request, PendingCall& /*call*/) {
+    return state_->grant.check_lookup(request.path);
+  }
+
+  Status check_request(protocol::ListRequest& request, PendingCall& call) {
+    call.filter = make_reply_filter<protocol::ListRequest::Reply>(
+        [this, path = std::string(request.path)](auto& reply) {
+          reply.listing = state_->grant.filter_listing(path, std::move(reply.listing));
+        });
+    return state_->grant.check_lookup(request.path);
+  }
+
+  Status check_request(protocol::GuessJobsRequest& /*request*/, PendingCall& call) {
+    call.filter = make_reply_filter<protocol::ListRequest::Reply>([this](auto& reply) {
+      reply.listing = {};
+      reply.listing.add_entry(state_->grant.get_job(), {FileType::kDirectory});
+    });
+    return {};
+  }
+
+  Status check_request(protocol::SurveyRequest& /*request*/, PendingCall& call) {
+    call.filter = make_reply_filter<JobSurvey>([this](JobSurvey& survey) { filter_survey(survey); });
+    return {};
+  }
+
+  Status check_request(protocol::OpenRequest& request, PendingCall& call) {
+    if ((request.flags & ~kAllowedOpenFlags) != 0)
+      return make_error(EACCES, "a credential does not allow the open flags {:#x}",
+                        request.flags & ~kAllowedOpenFlags);
+    const bool is_write = (request.flags & (O_ACCMODE | O_CREAT | O_TRUNC)) != O_RDONLY;
+    Result<std::string> path = state_->grant.check_open(request.path, is_write);
+    if (!path) return forward_error(path);
+    const protocol::FileId id = request.new_file;
+    if (Status status = add_file(id, {std::move(*path), request.flags, is_write}); !status) return status;
+    request.path = files_.at(id).path;
+    // Only a client with few files may use the memory that is kept for `ctl`.
+    request.caller = request.caller.value_or(protocol::MountCaller{});
+    request.caller->open_file_count = kMaxGuestFileCount;
+    request.caller->lookup_duration =
+        std::clamp<Duration>(request.caller->lookup_duration, {}, std::chrono::hours(1));
+    call = {id, [this, id](std::string_view body) { return finish_open(id, body); }};
+    return {};
+  }
+
+  Status check_request(protocol::RestoreRequest& request, PendingCall& /*call*/) {
+    std::deque<GuestFile>& restorable = state_->restorable_files;
+    const auto found = std::ranges::find(restorable, request.checkpoint, &GuestFile::ticket);
+    if (found == restorable.end()) return make_error(ESTALE, "the file was not opened with this credential");
+    if (Status status = add_file(request.new_file, *found); !status) return status;
+    restorable.erase(found);
+    const GuestFile& file = files_.at(request.new_file);
+    request = {.new_file = request.new_file,
+               .path = file.path,
+               .flags = file.flags,
+               .client_id = file.opened.client_id,
+               .checkpoint = file.opened.checkpoint,
+               .state = file.opened.traits.state,
+               .has_read = request.has_read};
+    return {};
+  }
+
+  Status check_request(protocol::ChangeRequest& request, PendingCall& call) {
+    if (!files_.at(request.file).is_writable) return make_error(EBADF, "the file is not open for writing");
+    call.filter =
+        make_reply_filter<protocol::ChangeRequest::Reply>([this, id = request.file](const auto& reply) {
+          if (files_.contains(id)) files_.at(id).opened.traits = reply.traits;
+        });
+    return {};
+  }
+
+  Status check_request(protocol::AbandonChangeRequest& request, PendingCall& /*call*/) {
+    request = {.changed_file = request.changed_file};  // A guest adds no text to `results/`.
+    return {};
+  }
+
+  Status check_request(protocol::DiscardRequest& request, PendingCall& /*call*/) {
+    state_->file_count -= files_.erase(request.discarded_file);
+    return {};
+  }
+
+  // An ID with a pending call stays in use: the front end would give it the file of that call.
+  Status add_file(protocol::FileId id, GuestFile file) {
+    if (files_.contains(id) ||
+        std::ranges::any_of(calls_, [id](const auto& item) { return item.second.file == id; }))
+      return make_error(EINVAL, "the file ID {} is in use", id);
+    if (state_->file_count >= kMaxGuestFileCount)
+      return make_error(EMFILE, "a credential has at most {} open files", kMaxGuestFileCount);
+    ++state_->file_count;
+    files_[id] = std::move(file);
+    return {};
+  }
+
+  // After a failure, the file counts until the client discards it, as it does at the front end.
+  Result<std::string> finish_open(protocol::FileId id, std::string_view body) {
+    return make_reply_filter<protocol::OpenRequest::Reply>([this, id](protocol::OpenRequest::Reply& reply) {
+      const std::string ticket = std::to_string(++state_->ticket_count);
+      if (const auto found = files_.find(id); found != files_.end()) {
+        found->second.ticket = ticket;
+        found->second.opened = {reply.traits, reply.client_id, std::move(reply.checkpoint)};
+      }
+      reply.checkpoint = ticket;
+    })(body);
+  }
+
+  void filter_survey(JobSurvey& survey) const {
+    std::erase_if(survey.job_names,
+                  [this](const std::string& name) { return name != state_->grant.get_job(); });
+  }
+
+  std::shared_ptr<SharedState> state_;
+  std::map<protocol::FileId, GuestFile> files_;
+  std::map<protocol::CallId, PendingCall> calls_;
+  bool has_request_ = false;  // The first one is the hello, which even a busy credential may send.
+};
+
+}  // namespace
+
+std::function<std::unique_ptr<remote::RequestPolicy>()> create_guest_policy_factory(Grant grant) {
+  return [state = std::make_shared<SharedState>(SharedState{std::move(grant)})] {
+    return std::make_unique<GuestPolicy>(state);
+  };
+}
+
+}  // namespace tgfs::share

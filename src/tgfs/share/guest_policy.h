@@ -1,0 +1,20 @@
+// The one place where a guest's requests are admitted. A request without a rule in guest_policy.cpp is
+// refused.
+#pragma once
+
+#include <functional>
+
+#include "tgfs/remote/request_policy.h"
+#include "tgfs/share/grant.h"
+
+namespace tgfs::share {
+
+// The limits of one credential, for all its connections together.
+inline constexpr size_t kMaxGuestConnectionCount = 16;
+inline constexpr size_t kMaxGuestFileCount = 16;
+inline constexpr size_t kMaxGuestCallCount = 32;
+
+// Each call of the result returns the policy of a new stream. They share the limits.
+std::function<std::unique_ptr<remote::RequestPolicy>()> create_guest_policy_factory(Grant grant);
+
+}  // namespace tgfs::share

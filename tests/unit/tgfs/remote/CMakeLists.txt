@@ -1,0 +1,1 @@
+tgfs_add_unit_test(remote tgfs_remote)

@@ -1,0 +1,1 @@
+tgfs_add_unit_test(share tgfs_share)
