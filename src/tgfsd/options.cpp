@@ -45,6 +45,8 @@ void visit_options(const Visitor& visit) {
   visit("--memory-budget", &Options::memory_budget_mib, "MIB",
         "The memory that the daemon holds for its clients.");
   visit("--fan-out", &Options::fan_out, "N", "Front end, simulation: the most children of one daemon.");
+  visit("--standby-of", &Options::primary_address, "HOST:PORT",
+        "Front end: takes over when the host of the front end at this address is lost.");
   visit("--mount", &Options::mount_point, "DIR", "Front end, mount: mounts the namespace here.");
   visit("--export", &Options::exports, "NAME=DIR[:rw]", "Node: presents DIR as files/NAME. Repeatable.");
   visit("--views", &Options::views_file, "FILE", "Node: the TOML file that defines views/.");
@@ -134,6 +136,7 @@ Status validate_role_options(const DaemonOptions& options) {
       {"--parent", (is_front_end || is_simulation) && !options.preferred_parent.empty()},
       {"--mount", !is_front_end && !is_mount && !options.mount_point.empty()},
       {"--restart", !is_front_end && options.should_restart},
+      {"--standby-of", !is_front_end && !options.primary_address.empty()},
       {"--expected-nodes", !is_front_end && !options.expected_nodes.empty()},
       {"--export", !has_nodes && !options.exports.empty()},
       {"--views", !has_nodes && !(options.views_file.empty() && options.views_text.empty())},
@@ -159,7 +162,9 @@ Status validate_options(const DaemonOptions& options) {
   if (!options.join_address.empty() && options.key_file.empty()) {
     return make_error(EINVAL, "--join needs the session key: give --key-file");
   }
-  if (options.should_restart && options.key_file == "-")
+  if (!options.primary_address.empty() && (!options.should_restart || options.key_file.empty()))
+    return make_error(EINVAL, "--standby-of needs --restart, and the session key in --key-file");
+  if (options.should_restart && options.key_file == "-" && options.primary_address.empty())
     return make_error(EINVAL, "--restart reads the key again, so it needs a file for --key-file");
   return validate_role_options(options);
 }

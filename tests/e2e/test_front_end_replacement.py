@@ -70,17 +70,32 @@ def test_groups_keep_their_membership(cluster, client):
     assert sorted(os.listdir(cluster.mount / "groups")) == ["early", "empty"]
 
 
-def test_write_in_flight_is_unknown_and_not_repeated(cluster):
+def is_write_applied(cluster, ranks, mark):
+    result = json.loads((cluster.mount / f"jobs/sim/@{ranks}:format=json/history").read_text())
+    return [item["members"] for item in result["result"] if mark in item["content"]] == [ranks]
+
+
+def test_write_that_no_node_has_received_has_failed(cluster, client):
+    control = client.open("jobs/sim/@all/ctl", os.O_RDWR, timeout=TIMEOUT)
+    [front_end] = cluster.get_daemons("front_end")
+    os.kill(front_end.pid, signal.SIGSTOP)
+    with pytest.raises(tgfs.WriteError) as raised:
+        control.write("mark lost")
+    assert raised.value.report.members.failed == set(range(512))
+    assert control.write("mark last").is_complete
+    assert [item["content"] for item in cluster.read_job_file("history")["result"]] == ["mark last\n"]
+
+
+def test_write_in_flight_has_its_true_outcomes_and_is_not_repeated(cluster):
     control = cluster.open_job_file("ctl", timeout=TIMEOUT)
     first_report = control.write_command("mark first")
     cluster.pause_daemons("sim15")
     with ThreadPoolExecutor() as executor:
         write = executor.submit(control.write_command, "mark lost")
-        wait_until(lambda: "lost" in (cluster.mount / "jobs/sim/0/history").read_text(), "the write's start")
+        wait_until(lambda: is_write_applied(cluster, "0-479", "lost"), "the write's effect")
         replace_front_end(cluster)
     report = write.result()
-    # If the front end has given up sim15 before its crash, the report has the true outcomes.
-    assert report["members"]["unknown"] in ("0-511", "480-511")
+    assert (report["members"]["ok"], report["members"]["unknown"]) == ("0-479", "480-511")
     assert json.loads((cluster.mount / "results/last").read_text()) == report
     assert json.loads((cluster.mount / f"results/{first_report['operation']}").read_text()) == first_report
     cluster.resume_daemons()
@@ -89,6 +104,44 @@ def test_write_in_flight_is_unknown_and_not_repeated(cluster):
     assert control.write_command("mark last")["status"] == "complete"
     histories = {item["content"] for item in cluster.read_job_file("history")["result"]}
     assert histories - {"mark first\nmark last\n"} == {"mark first\nmark lost\nmark last\n"}
+
+
+def list_events(result):
+    return [(event["kind"], event["members"]) for event in result["result"]]
+
+
+def test_events_arrive_once_across_replacements(cluster, client):
+    group = client.open("jobs/sim/@all/events", timeout=TIMEOUT)
+    with (cluster.mount / f"jobs/sim/@all:format=json:timeout={TIMEOUT}/events").open("rb", 0) as stream:
+        for index, signal_number in enumerate((signal.SIGKILL, signal.SIGSTOP, signal.SIGKILL)):
+            client.write(f"jobs/sim/@{index}/ctl", "stop")
+            # The mount has the rest of this result, and the library's event is still on its node.
+            text = stream.read(1)
+            replace_front_end(cluster, signal_number)
+            assert list_events(json.loads(text + stream.read(1 << 20))) == [("stopped", str(index))]
+            assert list_events(json.loads(group.read_bytes())) == [("stopped", str(index))]
+
+
+def test_events_read_that_times_out_loses_nothing(start_cluster):
+    cluster = start_cluster(generate_workload(4, 4), "--no-restart", mount=False)
+    [front_end] = cluster.get_daemons("front_end")
+    with tgfs.Session(cluster.session_directory) as client, ThreadPoolExecutor() as executor:
+        group = client.open("jobs/sim/@all/events", timeout="2s")
+        cluster.run("write", "jobs/sim/@15/ctl", "stop")
+        cluster.pause_daemons("sim0")
+        read = executor.submit(group.read)
+        wait_until(
+            lambda: read.done()
+            or cluster.run_json("status", "--format", "json")["counters"]["pending_operations"],
+            "the read's operation",
+        )
+        cluster.pause_daemons(front_end)
+        # On a loaded host, the result can precede the pause.
+        events = [] if isinstance(read.exception(), TimeoutError) else read.result().events
+        cluster.resume_daemons()
+        events = events or wait_until(lambda: group.read().events, "the event")
+        assert [(event.kind, event.members) for event in events] == [("stopped", {15})]
+        assert group.read().events == []
 
 
 def test_leases_keep_their_owners(cluster, client):

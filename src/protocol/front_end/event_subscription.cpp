@@ -84,20 +84,45 @@ EventSubscription::~EventSubscription() {
   }
 }
 
-void EventSubscription::read_events(Callback<Report> on_done) {
+void EventSubscription::read_events(Duration wait_duration, Callback<EventResult> on_done) {
   if (exit_count_ == membership_->table.names.size())
     return on_done(make_error(ESRCH, "every member has exited"));
   const TimePoint now = coordinator_.get_time();
+  const Duration timeout = std::max(timeout_ - wait_duration, timeout_ / 20);
   const auto previous = std::exchange(
-      read_, WaitingRead{std::move(on_done), now + timeout_ - std::min(timeout_ / 2, kMaxExchangeTimeout),
-                         coordinator_.compute_deadlines(timeout_).end});
+      read_, WaitingRead{std::move(on_done), now + timeout - std::min(timeout / 2, kMaxExchangeTimeout),
+                         coordinator_.compute_deadlines(timeout).end});
   schedule_advance(now);
   if (previous) previous->on_done(make_error(ECANCELED, "a later read of the file has replaced this one"));
 }
 
+void EventSubscription::restore_cursor(const EventCursor& cursor, std::string_view encoded_cursor) {
+  for (const auto& exception : cursor.exceptions) {
+    (exception.second & membership_->nodes).for_each([&](uint64_t node) {
+      first_lost_operations_.emplace(node, exception.first);
+    });
+  }
+  membership_->nodes.for_each(
+      [&](uint64_t node) { first_lost_operations_.emplace(node, cursor.next_operation); });
+  exit_count_ = cursor.exit_count;
+  reported_absent_nodes_ = cursor.absent_nodes;
+  cursor_ = encoded_cursor;
+}
+
+EventCursor EventSubscription::build_cursor() const {
+  std::map<uint64_t, RangeSet> exceptions;
+  RangeSet lost_nodes;
+  for (const auto& [node, number] : first_lost_operations_) {
+    exceptions[number].insert(node);
+    lost_nodes.insert(node);
+  }
+  for (const auto& [number, exchange] : exchanges_) exceptions[number] |= exchange.awaited_nodes - lost_nodes;
+  return {last_operation_ + 1, {exceptions.begin(), exceptions.end()}, exit_count_, reported_absent_nodes_};
+}
+
 void EventSubscription::cancel_read() {
   if (const auto read = std::exchange(read_, std::nullopt))
-    read->on_done(make_error(ECANCELED, "the file was closed during the read"));
+    read->on_done(make_error(ECANCELED, "the file was closed, or a later read has replaced this one"));
 }
 
 void EventSubscription::handle_notice(const EventNotice& notice) {
@@ -114,7 +139,7 @@ void EventSubscription::advance_read() {
   const TimePoint now = coordinator_.get_time();
   check_topology(now);
   // As in any first read, every node is awaited.
-  const bool is_first_exchange = !reported_absent_nodes_ && exchanges_.contains(first_operation_);
+  const bool is_first_exchange = !has_result_ && exchanges_.contains(first_operation_);
   if (has_news() && !is_first_exchange && last_operation_ != 0)
     read_->news_deadline = std::min(read_->news_deadline, now + kNewsDelay);
   const bool is_sweep = now >= read_->sweep_time;
@@ -245,10 +270,12 @@ RangeSet EventSubscription::get_absent_nodes() const {
 
 void EventSubscription::finish_read() {
   const bool is_quiet = !has_news();
-  const Callback<Report> on_done = std::move(std::exchange(read_, std::nullopt).value().on_done);
+  const Callback<EventResult> on_done = std::move(std::exchange(read_, std::nullopt).value().on_done);
   Result<Report> report = violation_ ? tl::unexpected(*violation_) : render_report();
-  if (report) report->is_quiet = is_quiet;
-  on_done(std::move(report));
+  if (!report) return on_done(forward_error(report));
+  has_result_ = true;
+  cursor_ = encode_value(build_cursor());
+  on_done(EventResult{std::move(*report), cursor_, is_quiet});
 }
 
 Result<Report> EventSubscription::render_report() {

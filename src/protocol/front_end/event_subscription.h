@@ -10,6 +10,18 @@ namespace tgfs {
 // Returns EINVAL if `path` is a group of `events` with options that do not apply to it.
 Status check_event_options(const Path& path);
 
+// What a client has received. It lets any front end of the lineage continue.
+struct EventCursor {
+  // The client has the events that a node took for an operation below this, and no others.
+  uint64_t next_operation = 1;
+  std::vector<std::pair<uint64_t, RangeSet>> exceptions;  // The nodes with another such number.
+  uint64_t exit_count = 0;
+  std::optional<RangeSet> absent_nodes;
+
+  TGFS_FIELDS(next_operation, exceptions, exit_count, absent_nodes)
+};
+
+// Invariant: an operation confirms a node's events only after a read has presented a cursor beyond them.
 // Its operations change no member, so they are not ordered with those of the group.
 class EventSubscription {
  public:
@@ -20,14 +32,19 @@ class EventSubscription {
 
   // Returns the next events or change of the members' outcomes, or within the timeout a result that has
   // neither. Cancels an earlier read. Returns ESRCH once the exit of every member has been returned.
-  void read_events(Callback<Report> on_done);
+  // `wait_duration` is the part of the timeout that has passed.
+  void read_events(Duration wait_duration, Callback<EventResult> on_done);
+  // Makes the nodes repeat the events after `cursor`. Precedes the first read.
+  void restore_cursor(const EventCursor& cursor, std::string_view encoded_cursor);
+  // Returns that of the latest result.
+  const std::string& get_cursor() const { return cursor_; }
   // Fails a waiting read with ECANCELED. Its events remain for the next one.
   void cancel_read();
   void handle_notice(const EventNotice& notice);
 
  private:
   struct WaitingRead {
-    Callback<Report> on_done;
+    Callback<EventResult> on_done;
     TimePoint sweep_time;  // All nodes are asked then, which proves that they are quiet. kNever afterward.
     TimePoint deadline;
     TimePoint news_deadline = kNever;  // The first news waits until then for other replies.
@@ -53,6 +70,7 @@ class EventSubscription {
   RangeSet get_absent_nodes() const;
   void finish_read();
   Result<Report> render_report();
+  EventCursor build_cursor() const;
 
   Coordinator& coordinator_;
   std::shared_ptr<MemoryBudget> budget_;
@@ -62,6 +80,8 @@ class EventSubscription {
   Duration timeout_;
   std::optional<WaitingRead> read_;
   Coordinator::TimerId timer_;
+  std::string cursor_;
+  bool has_result_ = false;
 
   // Invariant: a node is in one exchange at a time, and in none while `events_` has its reply.
   RangeSet due_nodes_;                             // They may have events.

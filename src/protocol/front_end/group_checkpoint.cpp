@@ -152,6 +152,7 @@ Result<GroupHandle> GroupManager::restore_group(std::string_view bytes, const Gr
   OpenHandle& handle = handles_.at(id);
   handle.path = std::move(*path);
   handle.is_control = checkpoint->is_control;
+  handle.is_restored = true;
   handle.open_deadline = coordinator_.get_time() + options.timeout;
   auto membership = build_membership(std::move(*checkpoint), coordinator_.get_roster().get_entries().size());
   if (!membership) {

@@ -512,17 +512,31 @@ void GroupManager::read_group(GroupHandle handle, Callback<Report> on_done) {
   const auto open_handle = prepare_operation(handle);
   if (!open_handle) return on_done(forward_error(open_handle));
   const GroupOptions& options = open_handle->path.options;
-  if (is_event_group(open_handle->path)) {
-    return subscriptions_
-        .try_emplace(handle, coordinator_, resources_.budget, open_handle->files, open_handle->membership,
-                     options)
-        .first->second.read_events(std::move(on_done));
-  }
   const auto filter = filters_.get_filter(options.filter);
   if (!filter) return on_done(forward_error(filter));
   const ReadParameters parameters = prepare_read(handle, *open_handle, *filter);
   if (parameters.first_read && parameters.first_read->report) return on_done(*parameters.first_read->report);
   enqueue_read(handle, *open_handle, parameters, std::move(on_done));
+}
+
+void GroupManager::read_events(GroupHandle handle, std::string_view cursor, Callback<EventResult> on_done) {
+  const auto group = prepare_operation(handle);
+  if (!group) return on_done(forward_error(group));
+  if (!is_event_group(group->path)) return on_done(make_error(EINVAL, "the file is no group of `events`"));
+  const auto position = cursor.empty() ? EventCursor() : decode_value<EventCursor>(cursor);
+  if (!position) return on_done(forward_error(position));
+  const auto found = subscriptions_.find(handle);
+  // The client lacks a result if its call has timed out, or the front end was replaced.
+  const bool should_rewind =
+      found != subscriptions_.end() ? found->second.get_cursor() != cursor : group->is_restored;
+  auto previous = should_rewind ? subscriptions_.extract(handle) : decltype(subscriptions_)::node_type();
+  EventSubscription& subscription = subscriptions_
+                                        .try_emplace(handle, coordinator_, resources_.budget, group->files,
+                                                     group->membership, group->path.options)
+                                        .first->second;
+  if (should_rewind) subscription.restore_cursor(*position, cursor);
+  subscription.read_events(std::exchange(handles_.at(handle).write_wait, {}), std::move(on_done));
+  if (previous) previous.mapped().cancel_read();
 }
 
 void GroupManager::read_file(GroupHandle handle, const ByteRange& range, Callback<FileContent> on_done) {
@@ -571,6 +585,7 @@ void GroupManager::write_group(GroupHandle handle, WriteRequest request, Callbac
     if (const auto command = parse_control_command(request.data))
       queues_.set_lease_owners(open_handle->queue, command->kind, request);
   }
+  if (open_handle->write_tag.is_recovery) request.data.clear();
   // The encoded request, and a copy for each link.
   uint64_t transit_bytes =
       request.data.size() *
@@ -596,8 +611,8 @@ void GroupManager::write_group(GroupHandle handle, WriteRequest request, Callbac
   auto send_write =
       [this, handle, membership = open_handle->membership,
        cancellation_count = open_handle->cancellation_count,
-       write = WriteOperation{open_handle->files, std::move(request)}, deadlines, format = options.format,
-       on_done = hold_reservation(open_handle->own_memory, std::move(on_done))](
+       write = WriteOperation{open_handle->files, std::move(request), open_handle->write_tag}, deadlines,
+       format = options.format, on_done = hold_reservation(open_handle->own_memory, std::move(on_done))](
           const std::function<void()>& leave_queue, const std::function<void()>& leave_window) mutable {
         // An operation past its deadline sends nothing.
         const auto found = handles_.find(handle);

@@ -44,6 +44,9 @@ class GroupManager final : public GroupService {
   void set_write_wait(GroupHandle handle, Duration duration) override {
     handles_.at(handle).write_wait = duration;
   }
+  void set_write_tag(GroupHandle handle, const WriteTag& tag) override {
+    handles_.at(handle).write_tag = tag;
+  }
   void cancel_writes(GroupHandle handle) override { ++handles_.at(handle).cancellation_count; }
   void close_group(GroupHandle handle) override;
   std::string format_members(GroupHandle handle) override;
@@ -52,6 +55,7 @@ class GroupManager final : public GroupService {
   std::string format_nodes(GroupHandle handle, const NameSet& members) override;
   void guess_jobs(Callback<Listing> on_done) override;
   void read_group(GroupHandle handle, Callback<Report> on_done) override;
+  void read_events(GroupHandle handle, std::string_view cursor, Callback<EventResult> on_done) override;
   void read_file(GroupHandle handle, const ByteRange& range, Callback<FileContent> on_done) override;
   void write_group(GroupHandle handle, WriteRequest request, Callback<Report> on_done) override;
   Report render_unknown_report(GroupHandle handle) override;
@@ -73,7 +77,9 @@ class GroupManager final : public GroupService {
     bool is_control = false;  // Its only writable files are `ctl` files.
     TimePoint open_deadline;  // The end of the open's timeout.
     Duration write_wait{};
+    WriteTag write_tag;
     uint32_t cancellation_count = 0;
+    bool is_restored = false;
     std::shared_ptr<bool> has_abandoned_reads;
   };
 

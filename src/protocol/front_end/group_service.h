@@ -14,6 +14,7 @@
 #include "base/common/state_journal.h"
 #include "base/common/stop_policy.h"
 #include "base/common/undecided.h"
+#include "base/common/write_tag.h"
 #include "base/selectors/path.h"
 #include "base/sets/listing.h"
 #include "filter/filter.h"
@@ -40,9 +41,14 @@ struct Report {
   ChunkedContent content;
   Undecided undecided;  // By the open.
   uint64_t ok_count = 0;
-  bool is_quiet = false;  // A read of `events` has neither an event nor a changed outcome.
 
   bool is_complete() const { return !member_error && undecided.empty(); }
+};
+
+struct EventResult {
+  Report report;
+  std::string cursor;     // The position after this result.
+  bool is_quiet = false;  // It has neither an event nor a changed outcome.
 };
 
 struct FileContent {
@@ -125,6 +131,8 @@ class GroupService {
   // Deducts `duration`, for which its client has already waited, from the timeout of the next write. A
   // negative one extends that timeout.
   virtual void set_write_wait(GroupHandle handle, Duration duration) = 0;
+  // Applies to the writes of `handle` from now on.
+  virtual void set_write_tag(GroupHandle /*handle*/, const WriteTag& /*tag*/) {}
   // Operations already issued still run.
   virtual void close_group(GroupHandle handle) = 0;
   // Returns the folded names of the members.
@@ -136,6 +144,9 @@ class GroupService {
   virtual std::string format_nodes(GroupHandle handle, const NameSet& members) = 0;
 
   virtual void read_group(GroupHandle handle, Callback<Report> on_done) = 0;
+  // Returns the events after `cursor`, which is empty or that of the latest result that the client has, from
+  // any front end of the lineage. Cancels an earlier read. Returns ESRCH after the exit of every member.
+  virtual void read_events(GroupHandle handle, std::string_view cursor, Callback<EventResult> on_done) = 0;
   // Returns the unfiltered bytes of a group's only member, or that member's error. With `range.is_time`,
   // returns the earliest time of any number of members, or 0 unless all have answered.
   virtual void read_file(GroupHandle handle, const ByteRange& range, Callback<FileContent> on_done) = 0;

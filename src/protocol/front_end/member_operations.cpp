@@ -336,7 +336,9 @@ void start_write(Coordinator& coordinator, WritePacer& pacer,
                               (request.mode == WriteMode::kAtOffset || request.mode == WriteMode::kAppend ||
                                (request.mode == WriteMode::kDiscard && !request.may_stage));
   auto finish_write = [&coordinator, membership, number, deadlines, follows_effect,
-                       on_done = std::move(on_done)](const Coverage& coverage) {
+                       is_recovery = operation.tag.is_recovery,
+                       on_done = std::move(on_done)](Coverage coverage) {
+    if (is_recovery) coverage.skipped = {};  // The earlier front end may have reached these nodes.
     // Invariant: the write leaves the pending set before its caller learns the outcome. Every later request
     // then makes a node refuse a delayed copy of it.
     coordinator.end_operation(number);

@@ -16,7 +16,7 @@ NodeResult EventServer::take_events(const OperationContext& context, uint64_t gr
   Subscription& subscription = subscriptions_[group];
   subscription.node = context.node;
   subscription.notice_time = {};
-  // Invariant: an event is delivered once. It stays here until an operation shows that the front end has it.
+  // Invariant: an event is delivered once. It stays here until an operation shows that the client has it.
   const bool is_repeated = first_lost_operation != 0 && subscription.operation >= first_lost_operation &&
                            !subscription.state.empty();
   if (!is_repeated) *subscription.has_events = false;
@@ -34,8 +34,10 @@ NodeResult EventServer::take_events(const OperationContext& context, uint64_t gr
                          RangeSet::from_value(member)});
     }
   }
-  if (!is_repeated) subscription.state = classes.encode_state();
-  subscription.operation = context.number;
+  if (!is_repeated) {
+    subscription.state = classes.encode_state();
+    subscription.operation = context.number;
+  }
   return {.failures = collect_failures(context.node, results, /*is_write=*/false),
           .state = subscription.state};
 }

@@ -91,12 +91,19 @@ void NodeServer::handle_request(LinkId link, Request& request, Operation& operat
 void NodeServer::start_operation(const OperationContext& context, OperationBody& body) {
   if (const auto* shutdown = std::get_if<ShutdownOperation>(&body))
     return finish_operation(context, shut_down(shutdown->stop_policy));
+  const auto* const write = std::get_if<WriteOperation>(&body);
+  // Invariant: the write is no longer pending in the state that came with its recovery, so it never starts.
+  if (write != nullptr && write->tag.is_recovery) {
+    return finish_operation(context, write_outcomes_.find_outcomes(context.node, *write,
+                                                                   runner_.has_members(write->files.group)));
+  }
   if (has_shut_down_) return finish_operation(context, make_error(ESHUTDOWN, "the session is ending"));
-  if (std::holds_alternative<WriteOperation>(body)) {
+  if (write != nullptr) {
     if (const Status status = write_record_.add_write(get_session(), context.epoch, context.number);
         !status) {
       return finish_operation(context, NodeResult{.failures = {make_violation_failure(status.error())}});
     }
+    write_outcomes_.record_start(context, *write);
   }
   std::visit(
       [&]<typename Body>(Body& operation) {
@@ -139,6 +146,10 @@ void NodeServer::start_first_read(const OperationContext& open_context, LedgerEn
 }
 
 void NodeServer::finish_operation(const OperationContext& context, Result<NodeResult>&& result) {
+  if (write_outcomes_.is_running(context)) {
+    result = unwrap_result(context.node, std::move(result));
+    write_outcomes_.record_end(context, *result);
+  }
   const OperationId id{context.epoch, context.number};
   const auto position = ledger_.find(id);
   if (position == ledger_.end()) return;
@@ -248,6 +259,7 @@ void NodeServer::reconcile_session() {
   const bool is_same_lineage = std::exchange(group_lineage_id_, session.lineage_id) == session.lineage_id;
   runner_.retain_groups(is_same_lineage ? session.open_groups : RangeSet());
   events_.retain_groups(is_same_lineage ? session.open_groups : RangeSet());
+  write_outcomes_.retain_groups(is_same_lineage ? session.open_groups : RangeSet());
   // Invariant: an entry is erased only when its requests are refused, so no repeat finds the ledger empty.
   std::erase_if(ledger_, [&session](const auto& entry) {
     return !session.is_pending(entry.first.first, entry.first.second);

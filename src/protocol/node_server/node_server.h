@@ -8,6 +8,7 @@
 #include "protocol/node_server/claim_scans.h"
 #include "protocol/node_server/operation_runner.h"
 #include "protocol/node_server/query_client.h"
+#include "protocol/node_server/write_outcomes.h"
 #include "protocol/node_server/write_record.h"
 #include "protocol/overlay/child_daemon.h"
 
@@ -57,6 +58,7 @@ class NodeServer final : public ChildDaemon, private NodeResultHandler {
 
   std::map<OperationId, LedgerEntry> ledger_;
   WriteRecord write_record_;
+  WriteOutcomes write_outcomes_;
   uint32_t group_lineage_id_ = 0;  // Of the front ends that opened the groups of `runner_`.
   bool has_shut_down_ = false;
   CallScheduler scheduler_;

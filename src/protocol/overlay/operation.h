@@ -10,6 +10,7 @@
 #include "base/common/file_types.h"
 #include "base/common/memory_budget.h"
 #include "base/common/stop_policy.h"
+#include "base/common/write_tag.h"
 #include "base/selectors/options.h"
 #include "base/selectors/pruned_names.h"
 #include "base/sets/member_table.h"
@@ -201,8 +202,9 @@ inline constexpr uint64_t kMaxSmallWriteBytes = 4 << 10;
 struct WriteOperation {
   MemberFiles files;
   WriteRequest request;
+  WriteTag tag;
 
-  TGFS_FIELDS(files, request)
+  TGFS_FIELDS(files, request, tag)
 };
 
 // Has the number of the read whose contents it fetches. A node's argument is concatenated ContentRequest

@@ -18,6 +18,15 @@ constexpr int kMaxLossCount = 10;
 constexpr int kMaxSilentConnectionCount =
     32;  // A peer that closes each at once is no front end of this user.
 
+// Returns the frame that asks for the outcomes of the write in `frame`.
+std::string make_recovery_frame(std::string_view frame) {
+  RequestHeader header;
+  std::memcpy(&header, frame.data(), sizeof header);
+  Request request = decode_value<Request>(frame.substr(sizeof header)).value();
+  std::get<ChangeRequest>(request).tag.is_recovery = true;
+  return encode_frame(header, request);
+}
+
 }  // namespace
 
 Duration get_path_timeout(std::string_view text) {
@@ -272,6 +281,11 @@ void Channel::replace_stream() {
   }
   std::vector<CallId> lost_calls;
   for (auto& [id, call] : calls_) {
+    if (call.is_sent && call.options.on_recovery) {
+      call.frame = std::make_shared<const std::string>(make_recovery_frame(*call.frame));
+      call.options.on_unknown_outcome = nullptr;
+      std::exchange(call.options.on_recovery, nullptr)();
+    }
     if (call.is_sent && (call.options.on_unknown_outcome ||
                          (++call.loss_count >= kMaxLossCount && call.options.timeout != kNoTimeout))) {
       lost_calls.push_back(id);

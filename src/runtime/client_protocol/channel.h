@@ -25,6 +25,9 @@ struct CallOptions {
   // If set, the request runs at most once. This precedes the completion of a call that has failed although
   // the front end may have received it.
   std::function<void()> on_unknown_outcome;
+  // If set, the request is a ChangeRequest with a tag. When its front end is lost, this runs, and the call
+  // continues as the recovery of that write.
+  std::function<void()> on_recovery;
   std::function<void(Bytes)> on_shared_payload;  // Precedes the completion. The channel outlives them.
 };
 

@@ -11,6 +11,7 @@
 #include "base/common/file_types.h"
 #include "base/common/job_survey.h"
 #include "base/common/stop_policy.h"
+#include "base/common/write_tag.h"
 #include "base/sets/listing.h"
 
 namespace tgfs::client_protocol {
@@ -123,13 +124,18 @@ struct ReadRequest {
   };
 };
 
-// Succeeds when a read of a stream would not block.
-struct WaitRequest {
+// Reads a stream: see GroupService::read_events. The whole result is the payload of the response.
+struct EventsRequest {
   FileId file = 0;
-  bool should_block = false;  // False fails with EAGAIN instead.
-  TGFS_FIELDS(file, should_block)
+  std::string_view cursor;
+  TGFS_FIELDS(file, cursor)
 
-  using Reply = EmptyReply;
+  struct Reply {
+    std::string cursor;
+    bool is_complete = true;
+    bool is_quiet = false;
+    TGFS_FIELDS(cursor, is_complete, is_quiet)
+  };
 };
 
 // The calls of OpenFile and MountWriter with these names.
@@ -161,7 +167,9 @@ struct ChangeRequest {
   int64_t seconds = 0;
   int64_t nanoseconds = 0;
   std::string_view data;
-  TGFS_FIELDS(file, kind, offset, size, flags, permissions, may_continue, is_seek, seconds, nanoseconds, data)
+  WriteTag tag;  // Only for a write that takes one operation.
+  TGFS_FIELDS(file, tag, kind, offset, size, flags, permissions, may_continue, is_seek, seconds, nanoseconds,
+              data)
 
   // An error in place of this means that the call had no effect. The payload is the report, if there is one.
   struct Reply {
@@ -289,7 +297,7 @@ struct FormatNodesRequest {
 
 using Request =
     std::variant<HelloRequest, StatRequest, ListRequest, OpenRequest, RestoreRequest, ReadRequest,
-                 WaitRequest, ChangeRequest, DiscardRequest, AbandonChangeRequest, VersionRequest,
+                 EventsRequest, ChangeRequest, DiscardRequest, AbandonChangeRequest, VersionRequest,
                  EarliestTimeRequest, MakeDirectoryRequest, RemoveDirectoryRequest, TemporaryGroupRequest,
                  ClaimGroupRequest, ShareConnectionRequest, ReleaseSlotRequest, BarrierRequest,
                  TopologyRequest, CountersRequest, RemoveDaemonsRequest, ShutDownRequest, GuessJobsRequest,

@@ -1,5 +1,7 @@
 #include "runtime/client_protocol/remote_file.h"
 
+#include <sys/random.h>
+
 #include <algorithm>
 
 namespace tgfs::client_protocol {
@@ -7,6 +9,11 @@ namespace {
 
 bool is_select_path(std::string_view path) {
   return path.substr(path.starts_with('/') ? 1 : 0).starts_with("groups/") && path.ends_with("/select");
+}
+
+Error describe_failed_recovery(const Error& cause) {
+  return {cause.code == ETIMEDOUT ? ETIMEDOUT : ECONNRESET,
+          fmt::format("the front end was lost during the write ({}); the outcome is unknown", cause.message)};
 }
 
 }  // namespace
@@ -34,6 +41,9 @@ void RemoteFile::open(Channel& channel, std::string_view path, int flags,
                        if (!reply) return on_done(forward_error(reply));
                        file->open_timeout_ = std::max(deadline - Clock::now(), Duration());
                        file->traits_ = reply->traits;
+                       if (file->traits_.is_stream)
+                         file->events_ =
+                             std::make_shared<EventReader>(file->channel_, file->id_, file->timeout_);
                        file->opened_ = std::move(*reply);
                        on_done(file);
                      });
@@ -77,6 +87,14 @@ void RemoteFile::start_read(const ReadRequest& request, CallOptions options, Com
     const std::string_view part = read_report(request.offset, request.size);
     std::ranges::copy(part, options.allocate_payload(part.size()).begin());
     return on_done({});
+  }
+  if (events_) {
+    return events_->read_result(request.offset, request.size,
+                                [allocate = std::move(options.allocate_payload),
+                                 on_done = std::move(on_done)](const Result<std::string_view>& part) {
+                                  if (part) std::ranges::copy(*part, allocate(part->size()).begin());
+                                  on_done(part ? Status() : forward_error(part));
+                                });
   }
   channel_.start_call(request, std::move(options),
                       [this, self = shared_from_this(),
@@ -129,6 +147,7 @@ void RemoteFile::apply_change(ChangeRequest request, Completion<uint64_t> on_don
   struct Response {
     std::string report;
     bool is_unknown = false;
+    bool is_recovered = false;
   };
   const auto response = std::make_shared<Response>();
   CallOptions options{kind == ChangeKind::kApplyOpenFlags ? open_timeout_ : timeout_,
@@ -139,28 +158,37 @@ void RemoteFile::apply_change(ChangeRequest request, Completion<uint64_t> on_don
   // No caller waits for the last close of a mount's file.
   if (kind == ChangeKind::kFinish && is_on_mount_) options.timeout = kNoTimeout;
   if (has_effect) options.on_unknown_outcome = [response] { response->is_unknown = true; };
+  if (kind == ChangeKind::kWrite && !traits_.has_mount_writer && !opened_->unknown_report.empty() &&
+      request.data.size() <= kMaxWriteBytes && ::getentropy(&request.tag.id, sizeof request.tag.id) == 0) {
+    request.tag.previous_operation = last_report_number_;
+    options.on_recovery = [response] { response->is_recovered = true; };
+  }
   request.file = id_;
   ++pending_change_count_;
-  channel_.start_call(request, std::move(options),
-                      [this, self = shared_from_this(), kind, response,
-                       on_done = std::move(on_done)](Result<ChangeRequest::Reply> reply) {
-                        --pending_change_count_;
-                        if (kind == ChangeKind::kWrite) has_refused_write_ = !reply;
-                        if (response->is_unknown)
-                          return on_done(tl::unexpected(record_unknown_outcome(reply.error())));
-                        if (!reply) {
-                          // Invariant: no member commits a content with a gap. See MountWriter.
-                          if (traits_.has_mount_writer && kind != ChangeKind::kQuerySize)
-                            permanent_refusal_ = reply.error();
-                          return on_done(forward_error(reply));
-                        }
-                        traits_ = std::move(reply->traits);
-                        if (kind == ChangeKind::kWrite) is_complete_ = reply->is_complete;
-                        if (reply->report_number)
-                          set_report(std::move(response->report), std::to_string(*reply->report_number),
-                                     reply->error);
-                        on_done(reply->error ? Result<uint64_t>(tl::unexpected(*reply->error)) : reply->size);
-                      });
+  channel_.start_call(
+      request, std::move(options),
+      [this, self = shared_from_this(), kind, response,
+       on_done = std::move(on_done)](Result<ChangeRequest::Reply> reply) {
+        --pending_change_count_;
+        if (kind == ChangeKind::kWrite) has_refused_write_ = !reply;
+        if (response->is_unknown) return on_done(tl::unexpected(record_unknown_outcome(reply.error())));
+        // An error without a report is that of the recovery, not of the write.
+        if (response->is_recovered && (!reply || (reply->error && !reply->report_number))) {
+          return on_done(tl::unexpected(
+              record_unknown_outcome(describe_failed_recovery(reply ? *reply->error : reply.error()))));
+        }
+        if (!reply) {
+          // Invariant: no member commits a content with a gap. See MountWriter.
+          if (traits_.has_mount_writer && kind != ChangeKind::kQuerySize) permanent_refusal_ = reply.error();
+          return on_done(forward_error(reply));
+        }
+        traits_ = std::move(reply->traits);
+        if (kind == ChangeKind::kWrite) is_complete_ = reply->is_complete;
+        last_report_number_ = reply->report_number.value_or(last_report_number_);
+        if (reply->report_number)
+          set_report(std::move(response->report), std::to_string(*reply->report_number), reply->error);
+        on_done(reply->error ? Result<uint64_t>(tl::unexpected(*reply->error)) : reply->size);
+      });
 }
 
 Error RemoteFile::record_unknown_outcome(Error cause) {

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "base/common/bytes.h"
-#include "runtime/client_protocol/channel.h"
+#include "runtime/client_protocol/event_reader.h"
 
 namespace tgfs::client_protocol {
 
@@ -32,9 +32,7 @@ class RemoteFile : public std::enable_shared_from_this<RemoteFile> {
   template <typename Message>
   void start_query(Message request, Completion<typename Message::Reply> on_done) {
     request.file = id_;
-    Duration timeout = timeout_;
-    if constexpr (std::is_same_v<Message, WaitRequest>) timeout = request.should_block ? kNoTimeout : timeout;
-    channel_.start_call(request, {timeout},
+    channel_.start_call(request, {timeout_},
                         [self = shared_from_this(), on_done](auto reply) { on_done(std::move(reply)); });
   }
   // Applies the work that awaits the close, such as O_TRUNC, unless a change has failed without a response.
@@ -44,8 +42,10 @@ class RemoteFile : public std::enable_shared_from_this<RemoteFile> {
   bool needs_finish() const;
 
   const FileTraits& get_traits() const { return traits_; }
+  // Null unless the file is a stream.
+  const std::shared_ptr<EventReader>& get_event_reader() const { return events_; }
   // False if the latest read or write gave a partial result or report.
-  bool is_complete() const { return is_complete_; }
+  bool is_complete() const { return events_ ? events_->is_complete() : is_complete_; }
   // Why the latest content is partial, if it has no header that says so.
   const std::optional<Error>& get_read_failure() const { return read_failure_; }
   // True if the next read continues the report of a write.
@@ -72,6 +72,8 @@ class RemoteFile : public std::enable_shared_from_this<RemoteFile> {
   Duration open_timeout_{};  // What remains of it after the response to the open.
   FileTraits traits_;
   std::optional<OpenRequest::Reply> opened_;
+  std::shared_ptr<EventReader> events_;
+  uint64_t last_report_number_ = 0;
   bool is_closed_ = false;
   bool has_read_ = false;
   bool has_changed_ = false;

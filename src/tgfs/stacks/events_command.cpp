@@ -28,8 +28,10 @@ Result<ExitStatus> print_events(client::Session& session, Options options) {
   for (bool is_complete = true;;) {
     const auto result = tools::read_report(*file);
     if (!result && result.error().code == ESRCH) return get_exit_status(is_complete && !has_gap);
+    if (!result && result.error().code == ETIMEDOUT) continue;  // The front end is paused. No event is lost.
     if (!result && result.error().code == ESTALE) {
-      print_diagnostic("the front end was replaced, so events may be missing; following the current ranks");
+      print_diagnostic(
+          "the group was lost with its front end, so events may be missing; following the current ranks");
       has_gap = true;
       file = session.open_file(path);
       if (!file) return forward_error(file);

@@ -33,24 +33,14 @@ bool reply_from_window(fuse_req_t request, FileHandle& handle, size_t size, uint
 }
 
 void read_stream(fuse_req_t request, const FilePointer& file, size_t size, int flags) {
-  const bool should_block = (flags & O_NONBLOCK) == 0;
-  const auto reply =
-      make_callback<Result<Bytes>>(request, OnInterrupt::kContinue, [=](const Result<Bytes>& bytes) {
-        if (bytes) {
-          fuse_reply_buf(request, bytes->view.data(), bytes->view.size());
-        } else if (bytes.error().code == EAGAIN && should_block) {
-          read_stream(request, file, size, flags);  // Another reader of the descriptor was first.
-        } else {
-          reply_status(request, forward_error(bytes));
-        }
-      });
-  const auto read = [=](client_protocol::EmptyReply /*reply*/) {
-    file->read_shared(0, size, [reply](Result<Bytes> bytes) {
-      reply(Result<Result<Bytes>>(tl::in_place, std::move(bytes)));
-    });
-  };
-  file->start_query(client_protocol::WaitRequest{.should_block = should_block},
-                    make_callback<client_protocol::EmptyReply>(request, OnInterrupt::kFail, read));
+  const std::shared_ptr<client_protocol::EventReader> events = file->get_event_reader();
+  if ((flags & O_NONBLOCK) != 0 && !events->poll_stream()) return void(fuse_reply_err(request, EAGAIN));
+  events->wait_until_readable(make_callback<void>(request, OnInterrupt::kFail, [=] {
+    // Another reader of the descriptor was first.
+    if (!events->is_readable()) return read_stream(request, file, size, flags);
+    const std::string_view bytes = events->take_bytes(size);
+    fuse_reply_buf(request, bytes.data(), bytes.size());
+  }));
 }
 
 void read_range(fuse_req_t request, uint64_t key, size_t size, off_t offset, int flags) {
@@ -108,16 +98,10 @@ void poll_file(fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info, fuse
     if (!live_state || !live_state->files.contains(key)) return;
     fuse_lowlevel_notify_poll(std::exchange(live_state->files.at(key).poll_notification, nullptr).get());
   };
-  const auto reply =
-      make_callback<bool>(request, OnInterrupt::kContinue, [=, &state, key = info->fh](bool is_ready) {
-        fuse_reply_poll(request, is_ready ? POLLIN | POLLRDNORM : 0);
-        if (!is_ready && notification && !std::exchange(state.files.at(key).poll_notification, notification))
-          file->start_query(client_protocol::WaitRequest{.should_block = true}, notify);
-      });
-  file->start_query(client_protocol::WaitRequest{},
-                    [reply](const Result<client_protocol::EmptyReply>& result) {
-                      reply(result || result.error().code != EAGAIN);
-                    });
+  const bool is_ready = file->get_event_reader()->poll_stream();
+  fuse_reply_poll(request, is_ready ? POLLIN | POLLRDNORM : 0);
+  if (!is_ready && notification && !std::exchange(state.files.at(info->fh).poll_notification, notification))
+    file->get_event_reader()->wait_until_readable(notify);
 }
 
 }  // namespace

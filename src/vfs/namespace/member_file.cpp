@@ -2,7 +2,6 @@
 
 #include "base/common/event_log.h"
 #include "base/common/parsing.h"
-#include "vfs/namespace/event_file.h"
 #include "vfs/namespace/generated_file.h"
 #include "vfs/namespace/mount_writer.h"
 #include "vfs/namespace/read_ahead.h"
@@ -127,6 +126,7 @@ class MemberFile final : public GeneratedFile {
 
   void abandon_reads() override { group_.get_service().abandon_reads(group_.get_handle()); }
   const ScopedGroup* find_group() const override { return &group_; }
+  bool is_stream() const override { return traits_.has_events; }
   bool is_complete() const override { return is_complete_; }
   std::optional<Error> get_read_failure() const override { return read_failure_; }
   std::shared_ptr<const StoredReport> take_report() override { return std::move(report_); }
@@ -385,7 +385,6 @@ void resolve_file_traits(GroupService& service, const Path& path, int flags, boo
 }
 
 OpenFilePointer create_member_file(ScopedGroup group, MemberFileTraits traits) {
-  if (traits.has_events) return create_event_file(std::move(group));
   if (group.get_service().is_control_group(group.get_handle())) traits.kind = PathKind::kControlFile;
   return std::make_shared<MemberFile>(std::move(group), traits);
 }

@@ -18,8 +18,8 @@ struct MemberFileTraits {
   std::optional<uint64_t> write_offset;  // The option `offset`.
   std::optional<Error> pin_error;        // In a named group, why a member's file was not opened.
 
-  TGFS_FIELDS(flags, is_group, kind, may_create, has_explicit_quorum, is_followed, is_uploaded, write_offset,
-              pin_error)
+  TGFS_FIELDS(flags, is_group, kind, may_create, has_explicit_quorum, is_followed, is_uploaded, has_events,
+              write_offset, pin_error)
 };
 
 OpenMode get_open_mode(const MemberFileTraits& traits);

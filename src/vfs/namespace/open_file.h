@@ -65,11 +65,8 @@ class OpenFile : public std::enable_shared_from_this<OpenFile> {
   // Called after the last close.
   virtual void finish(Callback<void> on_done) { on_done({}); }
 
-  // True if reads ignore their offset, and continue after the bytes that they have returned. They fail
-  // with EAGAIN instead of waiting.
+  // True for a group of `events`, which GroupService::read_events reads instead of `read`.
   virtual bool is_stream() const { return false; }
-  // Calls `on_done` once a read of a stream would return at once, which may be never. Consumes nothing.
-  virtual void wait_until_readable(Callback<void> on_done) { on_done({}); }
 
   // False if the latest read or write gave a partial result or report.
   virtual bool is_complete() const { return true; }

@@ -27,6 +27,11 @@ void deduct_wait(const ClientCall& call, const OpenFile& file) {
     group->get_service().set_write_wait(group->get_handle(), call.get_wait_duration());
 }
 
+void set_write_tag(const OpenFile& file, const WriteTag& tag) {
+  if (const ScopedGroup* group = file.find_group())
+    group->get_service().set_write_tag(group->get_handle(), tag);
+}
+
 std::string render_unknown_report(const OpenFile& file) {
   const ScopedGroup* group = file.find_group();
   if (group == nullptr) return {};
@@ -92,8 +97,6 @@ void ClientConnection::remove_file(protocol::FileId id) {
   if (removed.empty()) return;
   const FileEntry& entry = removed.mapped();
   read_only_file_count_ -= entry.is_read_only ? 1 : 0;
-  for (const ClientCall& call : entry.waiting_calls)
-    send_status(call, make_error(EBADF, "the file was closed"));
   if (entry.file) (*entry.file)->abandon_reads();
 }
 
@@ -275,9 +278,7 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::Re
   const auto respond = [this, call, file, request](const ChunkedContent& content) {
     const protocol::ReadRequest::Reply reply{file->is_complete(), file->get_read_failure()};
     const std::optional<size_t> slot =
-        request.accepts_shared_payload
-            ? arena_.store_content(content, request.offset == 0 && !file->is_stream())
-            : std::nullopt;
+        request.accepts_shared_payload ? arena_.store_content(content, request.offset == 0) : std::nullopt;
     if (!slot) return send_reply(call, reply, content);
     const protocol::ResponseHeader header{.call = call.id,
                                           .shared_size = static_cast<uint32_t>(content.size()),
@@ -289,25 +290,18 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::Re
   file->read(request.offset, request.size, make_callback<ChunkedContent>(call, respond));
 }
 
-void ClientConnection::handle_request(const ClientCall& call, const protocol::WaitRequest& request,
+void ClientConnection::handle_request(const ClientCall& call, const protocol::EventsRequest& request,
                                       const OpenFilePointer& file) {
-  const auto end_waits = [this, id = request.file](const Status& status) {
-    const auto found = files_.find(id);
-    if (found == files_.end()) return;
-    for (const ClientCall& waiting : std::exchange(found->second.waiting_calls, {}))
-      send_status(waiting, status);
+  const ScopedGroup* const group = file->find_group();
+  if (group == nullptr) return send_status(call, make_error(EINVAL, "the file is no group of `events`"));
+  deduct_wait(call, *file);
+  const auto respond = [this, call](const EventResult& result) {
+    send_reply(call,
+               protocol::EventsRequest::Reply{result.cursor, result.report.is_complete(), result.is_quiet},
+               result.report.content);
   };
-  std::vector<ClientCall>& calls = files_.at(request.file).waiting_calls;
-  calls.push_back(call);
-  if (calls.size() == 1) {
-    file->wait_until_readable([end_waits, self = weak_from_this()](const Status& status) {
-      if (!self.expired()) end_waits(status);
-    });
-  }
-  if (request.should_block || calls.empty()) return;
-  calls.back().id = protocol::kNoCall;  // The first one records that the file has this connection's callback.
-  if (calls.size() > 1) calls.pop_back();
-  send_status(call, make_error(EAGAIN, "the stream has nothing to read"));
+  group->get_service().read_events(group->get_handle(), request.cursor,
+                                   make_callback<EventResult>(call, respond));
 }
 
 void ClientConnection::handle_request(const ClientCall& call, const protocol::ChangeRequest& request,
@@ -319,7 +313,12 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::Ch
     remove_file(request.file);
     return send_reply(call, protocol::ChangeRequest::Reply{});
   }
-  if (has_several_operations(*file, request)) stream_.report_progress(call);
+  if (has_several_operations(*file, request)) {
+    // Invariant: a recovery never applies its write.
+    if (request.tag.id != 0) return send_status(call, make_error(EINVAL, "this change takes no tag"));
+    stream_.report_progress(call);
+  }
+  set_write_tag(*file, request.tag);
   deduct_wait(call, *file);
   apply_change(
       *file, request,
@@ -333,6 +332,7 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::Ch
                                                   size.value_or(0), describe_file(*file, flags)},
                    report ? report->content : ChunkedContent());
       });
+  set_write_tag(*file, {});
 }
 
 void ClientConnection::handle_request(const ClientCall& call, const protocol::VersionRequest& /*request*/,

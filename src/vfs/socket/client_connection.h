@@ -37,7 +37,6 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
     std::string path;           // Only of a mount's file that is open for writing.
     bool is_read_only = false;  // It then takes nothing of the memory that is kept for `ctl`.
     int flags = 0;
-    std::vector<ClientCall> waiting_calls;  // Each is a WaitRequest.
   };
 
   void release_resources();
@@ -76,7 +75,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   void handle_request(const ClientCall& call, const client_protocol::GuessJobsRequest& request);
   void handle_request(const ClientCall& call, const client_protocol::ReadRequest& request,
                       const OpenFilePointer& file);
-  void handle_request(const ClientCall& call, const client_protocol::WaitRequest& request,
+  void handle_request(const ClientCall& call, const client_protocol::EventsRequest& request,
                       const OpenFilePointer& file);
   void handle_request(const ClientCall& call, const client_protocol::ChangeRequest& request,
                       const OpenFilePointer& file);

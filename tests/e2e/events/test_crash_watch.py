@@ -108,6 +108,21 @@ def test_preloaded_handler_lets_a_fault_be_held_for_inspection(session, tmp_path
 
 
 @run_in_pid_namespace
+def test_crash_during_a_replacement_of_the_front_end_is_reported(session, tmp_path):
+    session.start(mount=False)
+    with (
+        run_stepping_job(tmp_path, "steps", 2) as ranks,
+        run_tool(session, "watch", "--crash", "-o", tmp_path / "report.json") as watch,
+    ):
+        wait_until_armed(session, 2)
+        os.kill(session.get_daemons("front_end")[0].pid, signal.SIGSTOP)
+        send_line(ranks[1], "abort")
+        output = watch.communicate(timeout=60)[0]
+    assert watch.returncode == EXIT_CRASHED, output
+    assert "rank 1 " in output
+
+
+@run_in_pid_namespace
 def test_terminated_watch_clears_its_breakpoints(session, tmp_path):
     session.start(mount=False)
     with run_stepping_job(tmp_path, "steps", 1) as (rank,):

@@ -56,6 +56,9 @@ class FakeGroupService final : public GroupService {
   void read_group(GroupHandle, Callback<Report> on_done) override {
     run_or_defer([on_done] { on_done(Report{}); });
   }
+  void read_events(GroupHandle, std::string_view, Callback<EventResult> on_done) override {
+    on_done(EventResult{});
+  }
   void read_file(GroupHandle, const ByteRange&, Callback<FileContent> on_done) override {
     on_done(FileContent{});
   }
