@@ -12,7 +12,6 @@ tgfs write jobs/job/@1/ctl stop
 tgfs events job > event_lines 2> diagnostics &
 wait_until grep -q stopped event_lines
 
-replacement_count=0
 for signal in KILL STOP; do
   front_end_pid=$(get_daemon_pid front_end)
   kill -$signal "$front_end_pid"
@@ -20,10 +19,7 @@ for signal in KILL STOP; do
   run_tgfs read groups/first/@all/status
   expect_output '^complete: 1 of 1'
   expect_output 'state: stopped'
-  # Each new descriptor starts with the current stops.
-  wait_until has_lines $((++replacement_count + 1)) event_lines
 done
-expect_equal 'diagnostics of tgfs events' 2 "$(grep -c 'events may be missing' diagnostics)"
 
 run_tgfs write jobs/job/@0/ctl release
 expect_output ENOLCK
@@ -31,6 +27,8 @@ run_tgfs write groups/first/@all/ctl release
 expect_status 0
 wait_until has_states ST "${rank_pids[@]}"
 wait_until grep -qx '0: continued' event_lines
+expect_equal 'stops that tgfs events has printed' 1 "$(grep -c stopped event_lines)"
+expect_equal 'diagnostics of tgfs events' 0 "$(grep -c 'events may be missing' diagnostics)"
 run_tgfs down
 expect_status 0
 wait_until has_states SS "${rank_pids[@]}"

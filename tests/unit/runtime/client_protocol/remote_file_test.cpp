@@ -147,15 +147,34 @@ TEST_F(RemoteFileTest, ReadThatLosesItsFrontEndAtAnyByteContinuesAfterTheRestore
   }
 }
 
-TEST_F(RemoteFileTest, SentWriteIsNotRepeatedAndHasAReport) {
+TEST_F(RemoteFileTest, SentWriteIsNotRepeatedButRecovered) {
+  open_file("jobs/sim/@all/ctl");
+  start_write();
+  receive_requests();
+  const WriteTag tag = std::get<ChangeRequest>(requests_.back().decode()).tag;
+  EXPECT_FALSE(tag.is_recovery);
+  for (int index = 0; index < 2; ++index) {
+    crash_front_end();
+    ASSERT_THAT(receive_requests(),
+                ElementsAre(kIndexOf<HelloRequest>, kIndexOf<RestoreRequest>, kIndexOf<ChangeRequest>));
+    const WriteTag recovery = std::get<ChangeRequest>(requests_.back().decode()).tag;
+    EXPECT_TRUE(recovery.is_recovery);
+    EXPECT_EQ(recovery.id, tag.id);
+  }
+  send_bytes(encode_response(ChangeRequest::Reply{.report_number = 7}, "all ok"));
+  EXPECT_EQ(write_code_, 0);
+  EXPECT_EQ(read_report(), "all ok");
+}
+
+TEST_F(RemoteFileTest, WriteWhoseRecoveryFailsHasAReport) {
   open_file("jobs/sim/@all/ctl");
   start_write();
   crash_front_end();
+  send_bytes(encode_response(ChangeRequest::Reply{Error{ENOMEM, "no memory"}}));
   EXPECT_EQ(write_code_, EIO);
   EXPECT_FALSE(file_->is_complete());
   EXPECT_EQ(read_report(), "all unknown");
-  EXPECT_THAT(receive_requests(),
-              ElementsAre(kIndexOf<HelloRequest>, kIndexOf<RestoreRequest>, kIndexOf<AbandonChangeRequest>));
+  EXPECT_EQ(receive_requests().back(), kIndexOf<AbandonChangeRequest>);
 }
 
 TEST_F(RemoteFileTest, WriteThatNoFrontEndHasReceivedGoesToTheSuccessor) {
@@ -175,6 +194,7 @@ TEST_F(RemoteFileTest, RealFileRefusesWritesAfterAnUnknownOutcome) {
   open_file("nodes/@all/files/data/file", {.has_repeatable_writes = false});
   start_write();
   crash_front_end();
+  send_bytes(encode_response(ChangeRequest::Reply{Error{ENOMEM, "no memory"}}));
   EXPECT_EQ(read_report(), "all unknown");
   start_write();
   EXPECT_EQ(write_code_, ENOTCONN);
