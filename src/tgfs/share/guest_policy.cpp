@@ -107,7 +107,7 @@ class GuestPolicy final : public remote::RequestPolicy {
   template <typename Message>
   Status check_request(Message& /*request*/, PendingCall& /*call*/) {
     // They only read from an open file, or concern the connection itself.
-    if (kIsAnyOf<Message, protocol::HelloRequest, protocol::ReadRequest, protocol::WaitRequest,
+    if (kIsAnyOf<Message, protocol::HelloRequest, protocol::ReadRequest, protocol::EventsRequest,
                  protocol::VersionRequest, protocol::EarliestTimeRequest, protocol::FormatNodesRequest,
                  protocol::BarrierRequest>)
       return {};

@@ -54,6 +54,11 @@ class Event:
         return f"client {self.client}, start {self.start:.6f}: {call}"
 
     def is_lost_write(self) -> bool:
+        """Return whether the write's front end has not responded. A successor may have made the report."""
+        causes = [error["error"] for error in self.report.get("errors", ())]
+        return self.has_client_report() or (self.kind == "write" and "ECONNRESET" in causes)
+
+    def has_client_report(self) -> bool:
         """Return whether the client has made the report itself, for lack of a response."""
         return self.kind == "write" and self.report.get("operation") == 0
 

@@ -23,7 +23,7 @@ def check_result(event: Event, masks: RankMasks) -> Iterator[Violation]:
         yield from _check_filter_output(event, masks)
     elif bool(is_partial) != (event.error == "EIO"):
         yield Violation("promise 2", f"{event}: the return value contradicts the report")
-    elif event.is_lost_write() and (outcomes["ok"] or outcomes["failed"]):
+    elif event.has_client_report() and (outcomes["ok"] or outcomes["failed"]):
         yield Violation("promise 2", f"{event}: a write without a response has a known outcome")
     elif outcomes["timed_out"] or outcomes["omitted"]:
         yield Violation("promise 2", f"{event}: an outcome is none of ok, failed and unknown")
@@ -52,11 +52,11 @@ def check_memberships(events: list[Event], masks: RankMasks) -> Iterator[Violati
         if previous := previous_results.get(event.descriptor):
             if _get_membership(event, masks) != _get_membership(previous, masks):
                 yield Violation("promise 3", f"{event}: the membership differs from the previous result's")
-            if not event.is_lost_write() and event.report["operation"] <= previous.report["operation"]:
+            if not event.has_client_report() and event.report["operation"] <= previous.report["operation"]:
                 yield Violation("promise 4", f"{event}: the operation number did not increase")
         else:
             yield from _check_first_result(event, opens[event.descriptor], selects.get(event.group), masks)
-        if not event.is_lost_write():
+        if not event.has_client_report():
             previous_results[event.descriptor] = event
 
 
