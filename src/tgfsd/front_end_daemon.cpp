@@ -106,8 +106,6 @@ Status serve_clients(DaemonRuntime& runtime, FrontEnd& front_end, const SessionD
   if (Status status = supervision == nullptr ? mount.start(options, session) : Status(); !status)
     return status;
   const DaemonIdentity& identity = runtime.get_config().identity;
-  // The record describes the tree of an earlier front end, whose unconfirmed nodes are still on the roster.
-  session.remove_state(SavedState::kShutdownRecord);
   if (Status status = session.save_state(SavedState::kAddress, identity.address); !status) return status;
 
   std::unique_ptr<Timer> heartbeat_timer = runtime.get_loop().create_timer([&] {

@@ -60,22 +60,9 @@ std::optional<pid_t> find_lock_holder(const FileDescriptor& file, struct flock l
 }
 
 // Indexed by SavedState.
-constexpr std::array kFileNames = {"address",
-                                   "epoch",
-                                   "roster",
-                                   "mount_point",
-                                   "removed_nodes",
-                                   "key_path",
-                                   "key",
-                                   "key_grants",
-                                   "socket",
-                                   "launch_hosts",
-                                   "launch_timeout",
-                                   "launch_workload",
-                                   "replaced_front_end",
-                                   "shutdown_record",
-                                   "launch_record",
-                                   "launch_plan"};
+constexpr std::array kFileNames = {
+    "address",    "epoch",  "roster",       "mount_point",     "key_path",           "key",
+    "key_grants", "socket", "launch_hosts", "launch_workload", "replaced_front_end", "launch_plan"};
 
 std::string get_marker_path(const std::string& directory) { return directory + "/" + kMarkerName; }
 
@@ -92,7 +79,7 @@ bool has_current_marker(const std::string& directory) {
 bool is_marked_as_used(const SessionDirectory& session) {
   return has_current_marker(session.get_path()) ||
          (access(get_marker_path(session.get_path()).c_str(), F_OK) == 0 &&
-          (session.has_state(SavedState::kLaunchPlan) || session.has_state(SavedState::kAddress) ||
+          (session.has_state(SavedState::kLaunchRecord) || session.has_state(SavedState::kAddress) ||
            session.has_state(SavedState::kSocket)));
 }
 

@@ -24,22 +24,18 @@ bool is_remote_session(const std::string& path);
 // The files that let a later command continue or end a session, in the order in which `clear_state` removes
 // them.
 enum class SavedState : uint8_t {
-  kAddress,       // The HOST:PORT that daemons join.
-  kEpoch,         // Increases with each front end that starts here.
-  kRoster,        // FrontEndConfig::saved_roster.
-  kMountPoint,    // The absolute path of the FUSE mount, if there is one.
-  kRemovedNodes,  // The daemons that joined and that `tgfs remove` took off the roster, one a line.
-  kKeyFile,       // The absolute path of the key, if the user has supplied it.
+  kAddress,     // The HOST:PORT that daemons join.
+  kEpoch,       // Increases with each front end that starts here.
+  kRoster,      // FrontEndConfig::saved_roster.
+  kMountPoint,  // The absolute path of the FUSE mount, if there is one.
+  kKeyFile,     // The absolute path of the key, if the user has supplied it.
   kKey,
   kKeyGrants,
   kSocket,
-  kStepHosts,      // The node list of srun.
-  kLaunchTimeout,  // `--timeout` in seconds, once the launch has finished.
+  kStepHosts,  // The node list of srun.
   kWorkload,
   kReplacement,  // Why the supervisor has replaced a front end, until `tgfs up` has reported that.
-  kShutdownRecord,
   kLaunchRecord,
-  kLaunchPlan,
 };
 
 // Held until its destruction.

@@ -53,8 +53,9 @@ Result<RunningJob> query_flux_job(const Allocation& allocation, Duration timeout
     return make_error(EINVAL, "{} has {} brokers on the {} hosts {}; use --hosts instead of --flux-job",
                       describe_allocation(allocation), node_count, job.hosts.size(), fold_names(job.hosts));
   }
-  job.launcher_command =
-      fmt::format("{} exec --jobid={} --dir=/ {{host}}", allocation.client_command, job.id);
+  // `flux exec` buffers its standard output until it exits, but not its standard error.
+  job.launcher_command = fmt::format(R"({} exec --jobid={} --dir=/ {{host}} sh -c 'exec "$@" >&2' sh)",
+                                     allocation.client_command, job.id);
   for (const std::string& host : job.hosts)
     job.targets.emplace_back(host, fmt::format("--rank={}", job.targets.size()));
   return job;

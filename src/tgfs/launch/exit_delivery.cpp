@@ -33,6 +33,7 @@ Result<std::vector<DaemonIdentity>> run_exit_sender(std::span<const DaemonIdenti
 
 Result<std::vector<DaemonIdentity>> deliver_exits(std::vector<DaemonIdentity> daemons, const SessionKey& key,
                                                   StopPolicy stop_policy, Duration timeout) {
+  if (daemons.empty()) return daemons;
   // Relays come first, because each also ends its subtree.
   std::ranges::stable_sort(daemons, {}, &DaemonIdentity::role);
   auto unreached = run_exit_sender(daemons, key, stop_policy, kExitStallTimeout);

@@ -151,7 +151,7 @@ Status resolve_host_options(const HostOptions& options, Duration timeout, Launch
   record.has_remote_tgfs_option = !options.tgfs_path.empty() || options.should_copy_programs;
   if (plan.remote.has_allocation()) {
     Status status = query_running_job(*allocation, timeout).and_then([&](const RunningJob& job) {
-      record.slurm_start_time = job.start_time;
+      record.job_start_time = job.start_time;
       return apply_running_job(options, job, plan);
     });
     if (!status) return status;

@@ -2,20 +2,9 @@
 
 #include "protocol/overlay/roster_format.h"
 #include "provider/simulated/workload.h"
+#include "tgfs/launch/launch_record.h"
 
 namespace tgfs {
-
-Status save_plan(const SessionDirectory& session, const LaunchPlan& plan) {
-  Status saved =
-      plan.workload_text ? session.save_state(SavedState::kWorkload, *plan.workload_text) : Status();
-  return saved.and_then([&] { return session.save_state(SavedState::kLaunchPlan, encode_value(plan)); });
-}
-
-std::optional<LaunchPlan> load_plan(const SessionDirectory& session) {
-  Result<LaunchPlan> plan = session.load_state(SavedState::kLaunchPlan).and_then(decode_value<LaunchPlan>);
-  if (!plan) return std::nullopt;
-  return std::move(*plan);
-}
 
 std::vector<std::string_view> find_changed_options(const LaunchPlan& saved, const LaunchPlan& requested,
                                                    const std::vector<std::string>& given_options) {
@@ -49,17 +38,6 @@ std::vector<std::string_view> find_changed_options(const LaunchPlan& saved, cons
 
 bool has_saved_roster(const SessionDirectory& session) {
   return is_roster_complete(session.load_state(SavedState::kRoster).value_or(""));
-}
-
-Status check_same_release(const SessionDirectory& session) {
-  const std::string roster = session.load_state(SavedState::kRoster).value_or("");
-  if (!roster.starts_with(kRosterFormatName) || roster.size() < kRosterFormatHeader.size() ||
-      roster.starts_with(kRosterFormatHeader))
-    return {};
-  return make_error(EPROTO,
-                    "another release of tgfs has started the session in {}; end it with that release's `tgfs "
-                    "down`, or resume its processes, end its daemons and delete the directory",
-                    session.get_path());
 }
 
 DaemonOptions make_daemon_options(const LaunchPlan& plan, DaemonMode mode) {
@@ -98,7 +76,7 @@ DaemonOptions make_local_daemon_options(const SessionDirectory& session, const L
     options.listen_address = plan.listen_address;
     // A restarted front end must not bring back the nodes that `tgfs remove` took off its roster.
     // Without a saved plan, `plan.hosts` is new to the session.
-    if (has_saved_roster(session) && session.has_state(SavedState::kLaunchPlan)) return options;
+    if (has_saved_roster(session) && load_launch_record(session).plan) return options;
     options.expected_nodes = plan.hosts;
     for (uint32_t index = 0; index < plan.workload.initial_node_count; ++index) {
       options.expected_nodes.push_back(get_simulated_node_name(index));

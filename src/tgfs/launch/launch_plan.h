@@ -1,4 +1,4 @@
-// What a session consists of. `tgfs up` saves it in the session directory for later commands.
+// What a session consists of. `tgfs up` saves it in the LaunchRecord for later commands.
 #pragma once
 
 #include <memory>
@@ -78,9 +78,8 @@ struct LaunchPlan {
   Duration hedge_delay = DaemonOptions{}.hedge_delay;
   Duration orphan_timeout = DaemonOptions{}.orphan_timeout;
   uint32_t memory_budget_mib = 0;
-  bool should_restart = false;  // Not saved: each `tgfs up` decides it.
-  std::shared_ptr<const std::string>
-      workload_text;  // Saved in a file of its own, and null after `load_plan`.
+  bool should_restart = false;                       // Not saved: each `tgfs up` decides it.
+  std::shared_ptr<const std::string> workload_text;  // Saved in a file of its own, and null in a loaded plan.
 
   bool is_single_host() const { return kind == SessionKind::kLocal || kind == SessionKind::kSimulated; }
   bool has_launcher() const { return kind == SessionKind::kLogin || kind == SessionKind::kSrun; }
@@ -91,10 +90,6 @@ struct LaunchPlan {
               orphan_timeout, memory_budget_mib)
 };
 
-// Also saves the copy of the workload that simulated daemons load.
-Status save_plan(const SessionDirectory& session, const LaunchPlan& plan);
-std::optional<LaunchPlan> load_plan(const SessionDirectory& session);
-
 // Returns the options of `tgfs up` in which `requested` contradicts `saved`. One that is not in
 // `given_options` does not, unless it is part of the description of a cluster.
 std::vector<std::string_view> find_changed_options(const LaunchPlan& saved, const LaunchPlan& requested,
@@ -102,8 +97,6 @@ std::vector<std::string_view> find_changed_options(const LaunchPlan& saved, cons
 
 // Whether a front end ran here and did not end its session, and a new one can take its daemons back.
 bool has_saved_roster(const SessionDirectory& session);
-// Returns EPROTO if the saved roster has the format of another release.
-Status check_same_release(const SessionDirectory& session);
 
 // Returns the options that a daemon in `mode` has on any host.
 DaemonOptions make_daemon_options(const LaunchPlan& plan, DaemonMode mode);

@@ -3,12 +3,15 @@
 #include <filesystem>
 #include <future>
 
+#include "base/common/parsing.h"
+#include "protocol/overlay/roster_format.h"
 #include "provider/exports/inode.h"
 #include "tgfs/launch/session_processes.h"
 
 namespace tgfs {
 namespace {
 
+constexpr std::string_view kRecordHeader = "tgfs launch 1\n";
 constexpr Duration kRecordTimeout = std::chrono::seconds(2);
 
 std::string get_tag_path(const std::string& tag) { return tag.substr(tag.find(':') + 1); }
@@ -37,24 +40,59 @@ std::set<std::string> load_agent_tags(const std::set<std::string>& session_tags)
 
 }  // namespace
 
+void RemnantTable::encode(ByteWriter& writer) const { writer.write(static_cast<const map&>(*this)); }
+
+void RemnantTable::decode(ByteReader& reader) {
+  std::vector<std::pair<std::string, Remnant>> entries;
+  reader.read(entries);
+  insert(entries.begin(), entries.end());
+}
+
+std::string encode_launch_record(const LaunchRecord& record) {
+  return fmt::format("{}{}", kRecordHeader, encode_value(record));
+}
+
 Status save_launch_record(const SessionDirectory& session, const LaunchRecord& record) {
-  return session.save_state(SavedState::kLaunchRecord, encode_value(record));
+  const bool has_workload = record.plan && record.plan->workload_text;
+  return (has_workload ? session.save_state(SavedState::kWorkload, *record.plan->workload_text) : Status())
+      .and_then([&] { return session.save_state(SavedState::kLaunchRecord, encode_launch_record(record)); });
 }
 
 LaunchRecord load_launch_record(const SessionDirectory& session) {
-  return session.load_state(SavedState::kLaunchRecord)
-      .and_then(decode_value<LaunchRecord>)
-      .value_or(LaunchRecord{});
+  const std::string content = session.load_state(SavedState::kLaunchRecord).value_or("");
+  std::string_view bytes = content;
+  if (!consume_prefix(bytes, kRecordHeader)) return {};
+  LaunchRecord record = decode_value<LaunchRecord>(bytes).value_or(LaunchRecord{});
+  if (record.shutdown && session.load_state(SavedState::kEpoch).value_or("") != record.shutdown->epoch)
+    record.shutdown.reset();
+  return record;
 }
 
-Status save_inherited_hosts(const SessionDirectory& session, std::vector<std::string> hosts) {
+Status update_launch_record(const SessionDirectory& session,
+                            const std::function<void(LaunchRecord&)>& update) {
   LaunchRecord record = load_launch_record(session);
-  record.inherited_hosts = std::move(hosts);
+  update(record);
   return save_launch_record(session, record);
 }
 
-Result<SessionDirectory> open_original_directory(const SessionDirectory& session) {
-  return SessionDirectory::open(get_tag_path(load_launch_record(session).session_tag));
+Status check_same_release(const SessionDirectory& session) {
+  const std::string roster = session.load_state(SavedState::kRoster).value_or("");
+  const bool has_other_roster = roster.starts_with(kRosterFormatName) &&
+                                roster.size() >= kRosterFormatHeader.size() &&
+                                !roster.starts_with(kRosterFormatHeader);
+  // A power loss can leave a file that is empty or has only zeros.
+  const std::string record = session.load_state(SavedState::kLaunchRecord).value_or("");
+  const bool has_other_record = record.size() >= kRecordHeader.size() && !record.starts_with(kRecordHeader) &&
+                                record.find_first_not_of('\0') != std::string::npos;
+  if (!has_other_roster && !has_other_record) return {};
+  return make_error(EPROTO,
+                    "another release of tgfs has started the session in {}; end it with that release's `tgfs "
+                    "down`, or resume its processes, end its daemons and delete the directory",
+                    session.get_path());
+}
+
+Result<SessionDirectory> open_original_directory(const LaunchRecord& record) {
+  return SessionDirectory::open(get_tag_path(record.session_tag));
 }
 
 std::string get_launch_tag(const SessionDirectory& session) {

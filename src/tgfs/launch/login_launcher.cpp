@@ -166,8 +166,8 @@ class LoginLauncher {
     for (const std::string& line : connection.process->read_lines()) {
       if (status) status = handle_line(connection, line);
     }
-    // The copies of many hosts can take much longer than their starts.
-    if (copy_ && connection.has_greeting)
+    // Without a tree, the time of a launch grows with the host count, so the timeout limits only a stall.
+    if (!request_.remote.has_login_tree() && connection.has_greeting)
       deadline_ = std::max(deadline_, connection.process->get_input_time() + request_.timeout);
     if (connection.is_released) return false;
     if (status && connection.process->is_finished()) status = describe_exit(connection);
@@ -222,7 +222,8 @@ class LoginLauncher {
 
   Status send_request(Login& connection, const std::optional<PublicKey>& agent_key) const {
     AgentRequest request = request_;
-    request.timeout = copy_ ? request_.timeout : get_delegate_timeout(deadline_);
+    request.timeout =
+        get_delegate_timeout(request.remote.has_login_tree() ? deadline_ : Clock::now() + request.timeout);
     request.host = connection.host;
     request.delegated_hosts = connection.delegated_hosts;
     request.remote.targets.clear();

@@ -1,24 +1,22 @@
 #include "tgfs/launch/node_removal.h"
 
-#include <absl/strings/str_split.h>
-
-#include "base/common/parsing.h"
 #include "base/sets/name_set.h"
 #include "client/admin_client.h"
 #include "tgfs/launch/launch_record.h"
-#include "tgfs/launch/shutdown_record.h"
 
 namespace tgfs {
 namespace {
 
-Status remove_unconfirmed_nodes(const SessionDirectory& session, ShutdownRecord record,
-                                const NameSet& names) {
-  const size_t previous_count = record.removed_nodes.size();
-  std::ranges::copy_if(record.unconfirmed_nodes, std::back_inserter(record.removed_nodes),
-                       [&](const std::string& name) { return names.contains(name); });
-  if (record.removed_nodes.size() > previous_count) return save_shutdown_record(session, record);
+Status remove_unconfirmed_nodes(const SessionDirectory& session, LaunchRecord record, const NameSet& names) {
+  std::vector<std::string> unconfirmed_nodes;
+  for (auto& [name, remnant] : record.remnants) {
+    if (remnant.is_unconfirmed) unconfirmed_nodes.push_back(name);
+    remnant.is_removed |= remnant.is_unconfirmed && names.contains(name);
+  }
+  if (std::ranges::any_of(unconfirmed_nodes, std::bind_front(&NameSet::contains, names)))
+    return save_launch_record(session, record);
   return make_error(ENOENT, "the session has shut down, and SET has none of its unconfirmed nodes ({})",
-                    fold_names(record.unconfirmed_nodes));
+                    fold_names(unconfirmed_nodes));
 }
 
 }  // namespace
@@ -26,49 +24,34 @@ Status remove_unconfirmed_nodes(const SessionDirectory& session, ShutdownRecord 
 Status remove_daemons(const SessionDirectory& session, const std::string& names) {
   const Result<NameSet> removed_names = NameSet::parse(names);
   if (!removed_names) return forward_error(removed_names);
+  if (Status status = check_same_release(session); !status) return status;
+  const LaunchRecord previous_record = load_launch_record(session);
   Result<AdminClient> client = AdminClient::connect(session.get_path());
-  if (!client) {
-    std::optional<ShutdownRecord> record = load_shutdown_record(session);
-    return record ? remove_unconfirmed_nodes(session, std::move(*record), *removed_names)
-                  : forward_error(client);
-  }
+  if (!client && !previous_record.shutdown) return forward_error(client);
+  if (!client) return remove_unconfirmed_nodes(session, previous_record, *removed_names);
   const auto topology = client->get_topology();
   if (!topology) return forward_error(topology);
-  const Result<std::string> previous_lines = session.load_state(SavedState::kRemovedNodes);
-  if (!previous_lines) return forward_error(previous_lines);
-  std::string lines = *previous_lines;
-  const bool has_inherited_hosts = !load_launch_record(session).inherited_hosts.empty();
+  LaunchRecord record = previous_record;
   for (const DaemonStatus& status : *topology) {
     const DaemonIdentity& daemon = status.identity;
-    if (daemon.role != Role::kFrontEnd && (daemon.incarnation != 0 || has_inherited_hosts) &&
-        removed_names->contains(daemon.name)) {
-      lines += fmt::format("{}\t{}\t{}\t{}\n", daemon.name, get_role_name(daemon.role), daemon.address,
-                           daemon.incarnation);
-    }
+    if (daemon.role == Role::kFrontEnd || !removed_names->contains(daemon.name) ||
+        (daemon.incarnation == 0 && !record.remnants.contains(daemon.name)))
+      continue;
+    // It cannot confirm the shutdown, and may have stopped processes before it became silent.
+    Remnant& remnant = record.remnants[daemon.name];
+    remnant.is_unconfirmed = remnant.is_removed = daemon.role == Role::kNode;
+    // Without its host, `tgfs down` only sends it an exit, and never kills it.
+    if (daemon.incarnation != 0) remnant.daemons.emplace_back(daemon).host.clear();
   }
-  // The list is saved first, so that no interruption loses a daemon. One that is still on the roster does not
-  // count as removed.
-  return session.save_state(SavedState::kRemovedNodes, lines).and_then([&] {
+  // The record is saved first, so that no interruption loses a daemon. One that is still on the roster does
+  // not count as removed.
+  return save_launch_record(session, record).and_then([&] {
     Status status = client->remove_daemons(names);
     // The front end has refused the whole call. After another error, its outcome is unknown.
     if (!status && (status.error().code == EBUSY || status.error().code == ENOENT))
-      std::ignore = session.save_state(SavedState::kRemovedNodes, *previous_lines);
+      std::ignore = save_launch_record(session, previous_record);
     return status;
   });
-}
-
-std::vector<DaemonIdentity> load_removed_daemons(const SessionDirectory& session) {
-  const std::string lines = session.load_state(SavedState::kRemovedNodes).value_or("");
-  std::vector<DaemonIdentity> daemons;
-  for (const auto line : absl::StrSplit(lines, '\n', absl::SkipEmpty())) {
-    std::vector<std::string> fields = absl::StrSplit(line, '\t');
-    fields.resize(4);
-    daemons.push_back({.name = fields[0],
-                       .role = fields[1] == get_role_name(Role::kRelay) ? Role::kRelay : Role::kNode,
-                       .address = fields[2],
-                       .incarnation = parse_unsigned<uint64_t>(fields[3]).value_or(0)});
-  }
-  return daemons;
 }
 
 }  // namespace tgfs

@@ -1,6 +1,5 @@
 #include "tgfs/launch/remote_launch.h"
 
-#include "base/common/parsing.h"
 #include "base/sets/balanced_tree.h"
 #include "runtime/session/session_key.h"
 #include "tgfs/command/command.h"
@@ -112,9 +111,7 @@ std::string explain_unattached_node(const DaemonStatus& node) {
 }
 
 Duration load_launch_timeout(const SessionDirectory& session) {
-  const std::string text = session.load_state(SavedState::kLaunchTimeout).value_or("");
-  return std::max<Duration>(kDefaultLaunchTimeout,
-                            std::chrono::seconds(parse_unsigned<uint32_t>(text).value_or(0)));
+  return std::max(kDefaultLaunchTimeout, load_launch_record(session).launch_timeout.value_or(Duration{}));
 }
 
 Result<RemoteStop> stop_tagged_daemons(const SessionDirectory& session, const LaunchPlan& plan,
@@ -143,18 +140,16 @@ Result<RemoteStop> stop_tagged_daemons(const SessionDirectory& session, const La
 
 }  // namespace
 
-bool is_launch_finished(const SessionDirectory& session) {
-  return session.has_state(SavedState::kLaunchTimeout);
-}
-
 Result<RemoteStart> start_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan,
                                          const std::string& join_address, Duration timeout) {
-  session.remove_state(SavedState::kLaunchTimeout);
-  Result<LaunchOutcome> outcome = run_launcher(session, plan, join_address, timeout);
+  const auto save_timeout = [&](std::optional<Duration> value) {
+    return update_launch_record(session, [&](LaunchRecord& record) { record.launch_timeout = value; });
+  };
+  const Status cleared = load_launch_record(session).launch_timeout ? save_timeout(std::nullopt) : Status();
+  Result<LaunchOutcome> outcome =
+      cleared.and_then([&] { return run_launcher(session, plan, join_address, timeout); });
   if (!outcome) return forward_error(outcome);
-  const Status saved = session.save_state(
-      SavedState::kLaunchTimeout, std::to_string(std::chrono::ceil<std::chrono::seconds>(timeout).count()));
-  if (!saved) return forward_error(saved);
+  if (const Status saved = save_timeout(timeout); !saved) return forward_error(saved);
   if (!outcome->warnings.empty()) print_diagnostic("warning:" + format_messages(outcome->warnings));
 
   Result<AdminClient> client = AdminClient::connect(session.get_path());
@@ -179,11 +174,12 @@ Result<RemoteStop> stop_remote_daemons(const SessionDirectory& session, const La
   const std::string tag = get_agent_tag(session);
   Result<RemoteStop> outcome =
       stop_tagged_daemons(session, plan, tag, hosts, stop_policy, has_unconfirmed_node);
-  const std::string saved_tag = load_launch_record(session).agent_tag;
+  const LaunchRecord record = load_launch_record(session);
+  const std::string& saved_tag = record.agent_tag;
   if (!outcome || saved_tag.empty() || saved_tag == tag) return outcome;
   // The session at this directory's original path has taken over `saved_tag`, but only on its own hosts.
   const std::optional<LaunchPlan> other_plan =
-      open_original_directory(session).map(load_plan).value_or(std::nullopt);
+      open_original_directory(record).map(load_launch_record).value_or(LaunchRecord{}).plan;
   if (!other_plan) return outcome;
   const std::set<std::string> other_hosts(other_plan->hosts.begin(), other_plan->hosts.end());
   std::erase_if(hosts, [&](const std::string& host) {

@@ -19,9 +19,6 @@ struct RemoteStart {
 Result<RemoteStart> start_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan,
                                          const std::string& join_address, Duration timeout);
 
-// Whether each agent of `start_remote_daemons` has reported or timed out.
-bool is_launch_finished(const SessionDirectory& session);
-
 struct RemoteStop {
   MessagesByName errors;  // The cause for each host that did not confirm.
   std::map<std::string, std::vector<std::string>> unresolved_paths;  // By host, as in ShutdownReport.

@@ -10,11 +10,9 @@
 #include "tgfs/launch/agent.h"
 #include "tgfs/launch/daemon_start.h"
 #include "tgfs/launch/interruption.h"
-#include "tgfs/launch/node_removal.h"
 #include "tgfs/launch/remote_launch.h"
 #include "tgfs/launch/session_processes.h"
 #include "tgfs/launch/session_stop.h"
-#include "tgfs/launch/shutdown_record.h"
 #include "tgfsd/session_record.h"
 
 namespace tgfs {
@@ -75,7 +73,8 @@ Result<MessagesByName> start_daemons(const SessionDirectory& session, const Star
   record.agent_tag = plan.kind == SessionKind::kLogin && !plan.remote.is_login_held
                          ? choose_agent_tag(session)
                          : record.session_tag;
-  Status saved = save_plan(session, plan).and_then([&] { return save_launch_record(session, record); });
+  record.plan = plan;
+  Status saved = save_launch_record(session, record);
   if (saved && request.key)
     saved = write_private_file(session.get_key_path(), format_key(*request.key), IfExists::kReplace);
   if (saved && request.key) saved = session.save_state(SavedState::kKeyFile, request.key_file);
@@ -170,9 +169,11 @@ Result<ExitStatus> reattach_daemons(const SessionDirectory& session, const Launc
   const Result<std::string> address = restart_front_end(session, plan);
   if (!address) return forward_error(address);
   Result<ExitStatus> status =
-      save_plan(session, plan)
-          .and_then([&] { return wait_for_roster(session, std::nullopt, stall_timeout); })
-          .and_then(report_recovery);
+      update_launch_record(session, [&](LaunchRecord& record) {
+        record.plan = plan;
+      }).and_then([&] {
+          return wait_for_roster(session, std::nullopt, stall_timeout);
+        }).and_then(report_recovery);
   if (status || status.error().code != EHOSTUNREACH || !request.plan.has_launcher()) return status;
   // New node servers take over the processes that the old ones stopped.
   return start_remote_daemons(session, plan, *address, request.timeout)
@@ -189,8 +190,12 @@ Result<ExitStatus> recover_session(const SessionDirectory& session, LaunchPlan p
                                    const StartRequest& request) {
   Status checked = check_same_options(session, plan, request);
   if (checked) checked = restore_missing_key(session, request);
-  if (checked && !has_saved_roster(session) && !plan.hosts.empty())
-    checked = save_inherited_hosts(session, plan.hosts);
+  if (checked && !has_saved_roster(session) && !plan.hosts.empty()) {
+    // The node servers of the lost roster may have stopped processes.
+    checked = update_launch_record(session, [&](LaunchRecord& record) {
+      for (const std::string& host : plan.hosts) record.remnants[host].is_unconfirmed = true;
+    });
+  }
   if (!checked) return forward_error(checked);
   plan.should_restart = request.plan.should_restart;
   // The plan lacks the mount of a front end that was started with `tgfsd`.
@@ -217,7 +222,7 @@ Result<ExitStatus> recover_session(const SessionDirectory& session, LaunchPlan p
 
 // Returns the plan of the session that a crashed front end has left.
 std::optional<LaunchPlan> find_previous_plan(const SessionDirectory& session, const LaunchPlan& requested) {
-  std::optional<LaunchPlan> plan = load_plan(session);
+  std::optional<LaunchPlan> plan = load_launch_record(session).plan;
   if (plan || !has_saved_roster(session)) return plan;
   // The user has started that front end with `tgfsd`.
   return requested.kind == SessionKind::kFrontEndOnly ? requested
@@ -225,14 +230,13 @@ std::optional<LaunchPlan> find_previous_plan(const SessionDirectory& session, co
 }
 
 bool can_recover(const SessionDirectory& session, const LaunchPlan& plan) {
-  if (!session.has_state(SavedState::kAddress) || session.has_state(SavedState::kShutdownRecord))
-    return false;
+  if (!session.has_state(SavedState::kAddress) || load_launch_record(session).shutdown) return false;
   if (plan.is_single_host()) return has_session_processes(get_launch_tag(session));
   if (!plan.remote.has_allocation()) return true;
   const Result<RunningJob> job = query_running_job(plan.remote.allocation, kStateQueryTimeout);
   if (!job) return query_allocation_state(plan.remote.allocation) != AllocationState::kEnded;
   // A requeue has ended the session's run if the start time differs.
-  const std::string start_time = load_launch_record(session).slurm_start_time;
+  const std::string start_time = load_launch_record(session).job_start_time;
   return start_time.empty() || start_time == job->start_time;
 }
 
@@ -240,7 +244,7 @@ bool can_recover(const SessionDirectory& session, const LaunchPlan& plan) {
 // if it has replaced no front end, and EHOSTUNREACH if no node server is left.
 Result<ExitStatus> report_replacement(const SessionDirectory& session, const StartRequest& request,
                                       const Error& refusal) {
-  const std::optional<LaunchPlan> plan = load_plan(session);
+  const std::optional<LaunchPlan> plan = load_launch_record(session).plan;
   if (!plan || !session.has_state(SavedState::kReplacement)) return tl::unexpected(refusal);
   const Result<MessagesByName> failures = wait_for_roster(session, std::nullopt, kRecoveryStallTimeout);
   const auto counters = AdminClient::connect(session.get_path()).and_then([](AdminClient client) {
@@ -258,8 +262,8 @@ Result<ExitStatus> report_replacement(const SessionDirectory& session, const Sta
 }
 
 Status end_previous_session(const SessionDirectory& session, const LaunchPlan& plan) {
-  const std::optional<ShutdownRecord> record = load_shutdown_record(session);
-  if (plan.is_single_host() && !record) {
+  const std::optional<TreeShutdown> shutdown = load_launch_record(session).shutdown;
+  if (plan.is_single_host() && !shutdown) {
     return end_session_processes(get_launch_tag(session))
         .and_then([&] { return hand_over_stops(session); })
         .and_then([&] { return remove_stale_mount(session); })
@@ -269,7 +273,7 @@ Status end_previous_session(const SessionDirectory& session, const LaunchPlan& p
         });
   }
   const Result<StopOutcome> outcome =
-      stop_session(session, record ? record->stop_policy : StopPolicy::kResumeProven);
+      stop_session(session, shutdown ? shutdown->stop_policy : StopPolicy::kResumeProven);
   if (!outcome) return forward_error(outcome);
   if (outcome->pending_nodes.empty()) {
     // The new session takes over the unresolved stops on its own hosts.

@@ -12,7 +12,7 @@ namespace tgfs {
 
 struct StartRequest {
   LaunchPlan plan;
-  LaunchRecord record;                     // Without the tag.
+  LaunchRecord record;                     // Without the plan and the tags.
   std::string key_file;                    // The absolute path from which `key` was read.
   std::optional<SessionKey> key;           // Default: a new key.
   Duration timeout{};                      // For the launch on other hosts.

@@ -12,10 +12,8 @@
 #include "tgfs/launch/daemon_start.h"
 #include "tgfs/launch/exit_delivery.h"
 #include "tgfs/launch/launch_record.h"
-#include "tgfs/launch/node_removal.h"
 #include "tgfs/launch/remote_launch.h"
 #include "tgfs/launch/session_processes.h"
-#include "tgfs/launch/shutdown_record.h"
 #include "tgfsd/node_name_lock.h"
 #include "tgfsd/session_record.h"
 
@@ -53,26 +51,24 @@ bool has_lost_tag(const SessionDirectory& session) {
   return !tag.empty() && tag != get_launch_tag(session);
 }
 
+// The front end ends the tree and names what may remain. Each further step is idempotent and settles some of
+// those remnants, so a call can end anywhere, and the next one continues from the record.
 class SessionShutdown {
  public:
   SessionShutdown(const SessionDirectory& session, StopPolicy stop_policy)
-      : session_(session), stop_policy_(stop_policy) {
-    std::optional<LaunchPlan> saved_plan = load_plan(session);
-    has_plan_ = saved_plan.has_value();
-    plan_ = std::move(saved_plan).value_or(LaunchPlan{.kind = SessionKind::kFrontEndOnly});
-  }
+      : session_(session), stop_policy_(stop_policy) {}
 
   Result<StopOutcome> run() {
     if (const Status status = shut_down_tree(); !status) return forward_error(status);
     // Without the record, as on a full disk, a further call starts again from the roster.
-    if (has_plan_ || has_saved_roster(session_)) save_record();
+    if (record_.plan || has_saved_roster(session_)) save_record();
     kill_front_end(session_);
     for (const std::string& mount_point : end_mount_processes(tag_))
       std::ignore = remove_dead_mount(mount_point);
     std::ignore = remove_stale_mount(session_);
     // Each step runs even if an earlier one has failed. A front end that was starting may have mounted since.
-    for (const Status& status : {end_unconfirmed_local_daemons(), log_in_to_hosts(), end_local_processes(),
-                                 remove_stale_mount(session_)}) {
+    for (const Status& status :
+         {end_local_remnants(), log_in_to_hosts(), end_local_processes(), remove_stale_mount(session_)}) {
       if (!status) return forward_error(status);
     }
     return send_exits().map([this] { return finish_shutdown(); });
@@ -82,26 +78,21 @@ class SessionShutdown {
   Status shut_down_tree() {
     bool was_any_stopped = continue_session_processes(tag_);
     if (launch_tag_ != tag_) was_any_stopped |= continue_session_processes(launch_tag_);
-    Status status = request_shutdown(was_any_stopped && plan_.kind != SessionKind::kSimulated);
+    const Status status = request_shutdown(was_any_stopped && plan_.kind != SessionKind::kSimulated);
     if (!status) {
       if (Status is_local = check_front_end_is_local(session_); !is_local) return is_local;
-      if (load_record()) return {};
-      kill_front_end(session_);
-      if (!has_plan_ && end_abandoned_front_end(tag_)) {
-        unconfirmed_nodes_ = removed_nodes_ = {kUnknownNodes};
-      } else if (const Status replaced = shut_down_with_new_front_end();
-                 !replaced && stop_policy_ != StopPolicy::kKeepHolders) {
-        print_diagnostic("cannot end the session through a front end: " + replaced.error().message);
-        unconfirmed_nodes_.insert(plan_.hosts.begin(), plan_.hosts.end());
-        if (plan_.kind == SessionKind::kFrontEndOnly) add_saved_daemons();
-      }
+      // Only a front end can find the unknown nodes.
+      const auto unknown = remnants_.find(kUnknownNodes);
+      is_continuation_ = record_.shutdown && (unknown == remnants_.end() || unknown->second.is_removed);
+      if (is_continuation_) return {};
+      remnants_.erase(kUnknownNodes);
+      shut_down_without_front_end();
     }
     // A host that never joined is probably dead, and would cost a timeout. But a saved roster can be
     // incomplete, and an unfinished launch leaves daemons that have yet to join.
-    if (!status || !is_launch_finished(session_)) login_hosts_.insert(plan_.hosts.begin(), plan_.hosts.end());
-    if (!has_saved_address()) login_hosts_.clear();
-    add_removed_daemons();
-    add_inherited_hosts();
+    if ((!status || !record_.launch_timeout) && has_saved_address() && plan_.has_launcher()) {
+      for (const std::string& host : plan_.hosts) remnants_[host].needs_login = true;
+    }
     return {};
   }
 
@@ -122,21 +113,39 @@ class SessionShutdown {
     const Result<NameSet> unconfirmed = NameSet::parse(report->unconfirmed_nodes);
     const Result<NameSet> unresolved = NameSet::parse(report->unresolved_nodes);
     unresolved_paths_ = report->unresolved_paths;
+    if (plan_.kind == SessionKind::kSimulated) return {};
     for (const DaemonStatus& status : *daemons) {
       const DaemonIdentity& daemon = status.identity;
       const bool is_node = daemon.role == Role::kNode;
-      joined_daemons_.insert(daemon.name);
-      if (is_node) login_hosts_.insert(daemon.name);
-      if (is_node && unconfirmed && unconfirmed->contains(daemon.name)) {
-        unconfirmed_nodes_.insert(daemon.name);
-      } else if (is_node && unresolved && unresolved->contains(daemon.name)) {
-        unresolved_nodes_.insert(daemon.name);
-      } else if (is_node) {
-        continue;
-      }
-      unconfirmed_daemons_.push_back(daemon);
+      Remnant remnant{.needs_login = is_node && plan_.has_launcher(),
+                      .is_unconfirmed = is_node && unconfirmed && unconfirmed->contains(daemon.name)};
+      remnant.is_unresolved = !remnant.is_unconfirmed && unresolved && unresolved->contains(daemon.name);
+      // No relay confirms.
+      if (!is_node || remnant.is_unconfirmed || remnant.is_unresolved) remnant.daemons = {daemon};
+      remnants_[daemon.name] = std::move(remnant);
     }
     return {};
+  }
+
+  void shut_down_without_front_end() {
+    kill_front_end(session_);
+    if (!record_.plan && end_abandoned_front_end(tag_)) {
+      remnants_[kUnknownNodes] = {.is_unconfirmed = true, .is_removed = true};
+      return;
+    }
+    const Status status = shut_down_with_new_front_end();
+    if (status || stop_policy_ == StopPolicy::kKeepHolders) return;
+    print_diagnostic("cannot end the session through a front end: " + status.error().message);
+    if (plan_.kind != SessionKind::kFrontEndOnly) {
+      for (const std::string& host : plan_.hosts) remnants_[host].is_unconfirmed = true;
+      return;
+    }
+    // As on a full disk, the daemons of the saved roster get their exits directly. Only a front end can tell
+    // whether that roster is complete.
+    remnants_[kUnknownNodes].is_unconfirmed = true;
+    if (!key_) return;
+    for (const DaemonIdentity& daemon : load_saved_daemons(session_))
+      remnants_[daemon.name].daemons = {daemon};
   }
 
   // Only a front end can reach the daemons on other hosts, and make node servers resume their processes.
@@ -152,65 +161,41 @@ class SessionShutdown {
     if (const auto address = restart_front_end(session_, plan); !address) return forward_error(address);
     if (is_roster_lost) {
       // Only the daemons that join again are known.
-      unconfirmed_nodes_ = removed_nodes_ = {kUnknownNodes};
+      remnants_[kUnknownNodes] = {.is_unconfirmed = true, .is_removed = true};
       if (Result<AdminClient> client = AdminClient::connect(session_.get_path()))
         std::ignore = wait_until_up(*client, SIZE_MAX, {.stall_timeout = kRejoinTimeout});
     }
     return request_shutdown(/*should_wait=*/true);
   }
 
-  // Without a front end, as on a full disk, the daemons of the saved roster get their exits directly. Only a
-  // front end can tell whether that roster is complete.
-  void add_saved_daemons() {
-    unconfirmed_nodes_ = {kUnknownNodes};
-    if (key_) unconfirmed_daemons_ = load_saved_daemons(session_);
+  void save_record() {
+    record_.shutdown = {stop_policy_, session_.load_state(SavedState::kEpoch).value_or("")};
+    std::ignore = save_launch_record(session_, record_);
   }
 
-  // A removed node cannot confirm the shutdown, and may have stopped processes before it became silent.
-  void add_removed_daemons() {
-    for (const DaemonIdentity& daemon : removed_daemons_) {
-      if (joined_daemons_.contains(daemon.name)) continue;
-      if (daemon.role == Role::kNode) removed_nodes_.insert(daemon.name);
-      if (!daemon.address.empty()) unconfirmed_daemons_.push_back(daemon);
+  HostList select_names(const std::function<bool(const std::string&, const Remnant&)>& predicate) const {
+    HostList names;
+    for (const auto& [name, remnant] : remnants_) {
+      if (predicate(name, remnant)) names.push_back(name);
     }
-    unconfirmed_nodes_.insert(removed_nodes_.begin(), removed_nodes_.end());
+    return names;
   }
 
-  void add_inherited_hosts() {
-    for (const std::string& host : launch_record_.inherited_hosts) {
-      if (!joined_daemons_.contains(host)) unconfirmed_nodes_.insert(host);
-    }
+  std::vector<DaemonIdentity> list_remaining_daemons() const {
+    std::vector<DaemonIdentity> daemons;
+    for (const auto& [name, remnant] : remnants_)
+      std::ranges::copy(remnant.daemons, std::back_inserter(daemons));
+    return daemons;
   }
 
-  // Returns false if the tree has yet to be shut down.
-  bool load_record() {
-    std::optional<ShutdownRecord> record = load_shutdown_record(session_);
-    if (!record || std::ranges::count(record->unconfirmed_nodes, kUnknownNodes) >
-                       std::ranges::count(record->removed_nodes, kUnknownNodes))
-      return false;
-    login_hosts_.insert(record->login_hosts.begin(), record->login_hosts.end());
-    unconfirmed_nodes_.insert(record->unconfirmed_nodes.begin(), record->unconfirmed_nodes.end());
-    removed_nodes_.insert(record->removed_nodes.begin(), record->removed_nodes.end());
-    unconfirmed_daemons_ = std::move(record->unconfirmed_daemons);
-    unresolved_nodes_.insert(record->unresolved_nodes.begin(), record->unresolved_nodes.end());
-    is_continuation_ = true;
-    return true;
-  }
-
-  void save_record() const {
-    std::ignore = save_shutdown_record(
-        session_, {stop_policy_, list_names(login_hosts_), list_names(unconfirmed_nodes_),
-                   list_names(removed_nodes_), unconfirmed_daemons_, list_names(unresolved_nodes_)});
-  }
-
-  // Also finds those that have no readable tag, such as daemons that the user has started with `tgfsd`.
-  Status end_unconfirmed_local_daemons() {
+  // Also finds the daemons that have no readable tag, such as those that the user has started with `tgfsd`.
+  Status end_local_remnants() {
     Status status;
     if (plan_.kind == SessionKind::kSimulated) return status;
     const std::string address = session_.load_state(SavedState::kAddress).value_or("");
     const std::string host = get_host_name();
     const bool is_tag_lost = has_lost_tag(session_);
-    for (const DaemonIdentity& daemon : unconfirmed_daemons_) {
+    for (const DaemonIdentity& daemon : list_remaining_daemons()) {
       if (daemon.host != host) continue;
       const std::string lock_id = format_incarnation_lock_id(daemon.incarnation);
       if (daemon.role == Role::kNode) {
@@ -231,13 +216,13 @@ class SessionShutdown {
 
   void set_unresolved_paths(const std::string& node, const std::vector<std::string>& paths) {
     unresolved_paths_.insert(unresolved_paths_.end(), paths.begin(), paths.end());
-    if (!paths.empty()) unresolved_nodes_.insert(node);
-    if (paths.empty() && is_continuation_) unresolved_nodes_.erase(node);
+    if (!paths.empty() || is_continuation_) remnants_[node].is_unresolved = !paths.empty();
   }
 
   bool needs_cleanup(const std::string& host) const {
-    return (unconfirmed_nodes_.contains(host) || (is_continuation_ && unresolved_nodes_.contains(host))) &&
-           !cleaned_hosts_.contains(host);
+    const auto entry = remnants_.find(host);
+    return entry != remnants_.end() && !cleaned_hosts_.contains(host) &&
+           (entry->second.is_unconfirmed || (is_continuation_ && entry->second.is_unresolved));
   }
 
   bool has_unconfirmed_host(const HostList& hosts) const {
@@ -247,15 +232,16 @@ class SessionShutdown {
   Status log_in_to_hosts() {
     HostList hosts = plan_.has_launcher() ? plan_.hosts : HostList{};
     std::erase_if(hosts, [this](const std::string& host) {
-      return !login_hosts_.contains(host) && !needs_cleanup(host);
+      return !remnants_[host].needs_login && !needs_cleanup(host);
     });
     const bool has_own_allocation = plan_.kind == SessionKind::kSrun && !plan_.remote.has_allocation();
     // The agents of an unfinished launch could start a daemon after the login.
-    if (plan_.kind == SessionKind::kSrun && (has_own_allocation || !is_launch_finished(session_)))
+    if (plan_.kind == SessionKind::kSrun && (has_own_allocation || !record_.launch_timeout))
       std::ignore = end_session_processes(launch_tag_);
-    Status status = has_own_allocation ? clean_hosts_in_new_allocation(hosts) : clean_hosts_of_job(hosts);
-    if (status) login_hosts_.clear();
-    return status;
+    return (has_own_allocation ? clean_hosts_in_new_allocation(hosts) : clean_hosts_of_job(hosts))
+        .map([this] {
+          for (auto& [name, remnant] : remnants_) remnant.needs_login = false;
+        });
   }
 
   // The end of the session's own allocation ends its daemons, but the stopped processes are not part of it.
@@ -268,7 +254,7 @@ class SessionShutdown {
     for (const bool is_removed : {false, true}) {
       HostList selected_hosts = hosts;
       std::erase_if(selected_hosts, [&](const std::string& host) {
-        return !needs_cleanup(host) || removed_nodes_.contains(host) != is_removed;
+        return !needs_cleanup(host) || remnants_[host].is_removed != is_removed;
       });
       if (Status status = clean_hosts(selected_hosts); !status) return status;
     }
@@ -314,54 +300,61 @@ class SessionShutdown {
   }
 
   Status send_exits() {
-    if (plan_.kind == SessionKind::kSimulated || !key_) unconfirmed_daemons_.clear();
-    if (unconfirmed_daemons_.empty()) return {};
-    return deliver_exits(unconfirmed_daemons_, *key_, stop_policy_, plan_.orphan_timeout)
-        .map([this](std::vector<DaemonIdentity> daemons) { unreached_daemons_ = std::move(daemons); });
+    const bool is_possible = plan_.kind != SessionKind::kSimulated && key_;
+    const auto unreached =
+        is_possible ? deliver_exits(list_remaining_daemons(), *key_, stop_policy_, plan_.orphan_timeout)
+                    : std::vector<DaemonIdentity>();
+    return unreached.map([this](const std::vector<DaemonIdentity>& daemons) {
+      for (const DaemonIdentity& daemon : daemons) unreached_daemons_.insert(daemon.name);
+    });
   }
 
   // Returns the nodes for which a further call could do more.
-  Names select_pending_nodes() const {
+  HostList select_pending_nodes() const {
     if (allocation_ == AllocationState::kEnded) return {};
-    Names names = {kUnknownNodes};
-    if (plan_.has_launcher()) names.insert(plan_.hosts.begin(), plan_.hosts.end());
-    for (const DaemonIdentity& daemon : unreached_daemons_) names.insert(daemon.name);
-    std::erase_if(names, [this](const std::string& name) {
-      return !unconfirmed_nodes_.contains(name) || removed_nodes_.contains(name) ||
-             cleaned_hosts_.contains(name) || released_hosts_.contains(name);
+    Names retryable_names = unreached_daemons_;
+    retryable_names.insert(kUnknownNodes);
+    if (plan_.has_launcher()) retryable_names.insert(plan_.hosts.begin(), plan_.hosts.end());
+    return select_names([&](const std::string& name, const Remnant& remnant) {
+      return remnant.is_unconfirmed && !remnant.is_removed && retryable_names.contains(name) &&
+             !cleaned_hosts_.contains(name) && !released_hosts_.contains(name);
     });
-    return names;
   }
 
   StopOutcome finish_shutdown() {
-    if (plan_.kind == SessionKind::kSimulated) unconfirmed_nodes_.clear();
-    if (is_continuation_)
-      std::erase_if(unconfirmed_nodes_,
-                    [this](const std::string& name) { return cleaned_hosts_.contains(name); });
-    Names unreached_daemons;
-    for (const DaemonIdentity& daemon : unreached_daemons_) unreached_daemons.insert(daemon.name);
-    std::erase_if(unconfirmed_daemons_, [&](const DaemonIdentity& daemon) {
-      return !unreached_daemons.contains(daemon.name) && !unresolved_nodes_.contains(daemon.name);
-    });
-    Names pending_nodes = select_pending_nodes();
-    std::erase_if(login_errors_, [&](const auto& error) { return !pending_nodes.contains(error.first); });
+    if (plan_.kind == SessionKind::kSimulated) remnants_.clear();
+    const HostList pending_nodes = select_pending_nodes();
+    const auto is_pending = [&](const std::string& name) {
+      return std::ranges::binary_search(pending_nodes, name);
+    };
+    std::erase_if(login_errors_, [&](const auto& error) { return !is_pending(error.first); });
     if (!login_errors_.empty())
       print_diagnostic("cannot end the session on:" + format_messages(login_errors_));
-    StopOutcome outcome{fold_names(list_names(unconfirmed_nodes_)), fold_names(list_names(pending_nodes)),
-                        fold_names(list_names(unreached_daemons)),
-                        fold_names(list_names({unresolved_paths_.begin(), unresolved_paths_.end()})),
-                        fold_names(list_names(unresolved_nodes_))};
-    unconfirmed_nodes_ = std::move(pending_nodes);
-    // No later call can reach a node on another host without a launcher.
-    std::erase_if(unconfirmed_daemons_, [&](const DaemonIdentity& daemon) {
-      return !plan_.has_launcher() && daemon.host != get_host_name() &&
-             unresolved_nodes_.erase(daemon.name) > 0;
+    StopOutcome outcome{
+        .unconfirmed_nodes = fold_names(select_names([this](const std::string& name, const Remnant& remnant) {
+          return remnant.is_unconfirmed && !(is_continuation_ && cleaned_hosts_.contains(name));
+        })),
+        .pending_nodes = fold_names(pending_nodes),
+        .unreached_daemons = fold_names(list_names(unreached_daemons_)),
+        .unresolved_paths = fold_names(list_names({unresolved_paths_.begin(), unresolved_paths_.end()})),
+        .unresolved_nodes = fold_names(select_names(
+            [](const std::string& /*name*/, const Remnant& remnant) { return remnant.is_unresolved; }))};
+
+    bool has_work = false;
+    for (auto& [name, remnant] : remnants_) {
+      // No later call can reach a node on another host without a launcher.
+      const bool is_reachable = plan_.has_launcher() || std::ranges::count(remnant.daemons, get_host_name(),
+                                                                           &DaemonIdentity::host) > 0;
+      remnant.is_unresolved &= is_reachable && !remnant.is_removed && allocation_ != AllocationState::kEnded;
+      remnant.is_unconfirmed &= is_pending(name) || (remnant.is_removed && !cleaned_hosts_.contains(name));
+      if (!remnant.is_unresolved && !unreached_daemons_.contains(name)) remnant.daemons.clear();
+      has_work |= is_pending(name) || remnant.is_unresolved;
+    }
+    std::erase_if(remnants_, [](const auto& entry) {
+      return !entry.second.is_unconfirmed && !entry.second.is_unresolved && entry.second.daemons.empty();
     });
-    if (allocation_ == AllocationState::kEnded) unresolved_nodes_.clear();
-    std::erase_if(unresolved_nodes_,
-                  [this](const std::string& name) { return removed_nodes_.contains(name); });
-    if (unconfirmed_nodes_.empty()) remove_session_record(session_);
-    unconfirmed_nodes_.empty() && unresolved_nodes_.empty() ? session_.clear_state() : save_record();
+    if (pending_nodes.empty()) remove_session_record(session_);
+    has_work ? save_record() : session_.clear_state();
     return outcome;
   }
 
@@ -369,25 +362,18 @@ class SessionShutdown {
   const StopPolicy stop_policy_;
   const std::string tag_ = get_session_tag(session_);
   const std::string launch_tag_ = get_launch_tag(session_);
-  const LaunchRecord launch_record_ = load_launch_record(session_);
-  const std::vector<DaemonIdentity> removed_daemons_ = load_removed_daemons(session_);
   const Result<SessionKey> key_ = load_key(session_.find_key_file());
-  LaunchPlan plan_;
-  bool has_plan_ = false;
+  LaunchRecord record_ = load_launch_record(session_);
+  RemnantTable& remnants_ = record_.remnants;
+  const LaunchPlan plan_ = record_.plan.value_or(LaunchPlan{.kind = SessionKind::kFrontEndOnly});
+  // The observations of this call.
   bool is_continuation_ = false;  // An earlier call has shut down the tree.
-  Names joined_daemons_;
-  Names cleaned_hosts_;   // An agent has ended their daemons, and resumed what those left stopped.
-  Names released_hosts_;  // No longer in the job, whose processes there have ended.
+  Names cleaned_hosts_;           // An agent has ended their daemons, and resumed what those left stopped.
+  Names released_hosts_;          // No longer in the job, whose processes there have ended.
+  Names unreached_daemons_;
   MessagesByName login_errors_;
   AllocationState allocation_ = AllocationState::kActive;
-  std::vector<DaemonIdentity> unreached_daemons_;
   std::vector<std::string> unresolved_paths_;
-  // As in ShutdownRecord.
-  Names unresolved_nodes_;
-  Names login_hosts_;
-  Names unconfirmed_nodes_;
-  Names removed_nodes_;
-  std::vector<DaemonIdentity> unconfirmed_daemons_;
 };
 
 }  // namespace
@@ -409,7 +395,8 @@ Result<StopOutcome> undo_launch(const SessionDirectory& session) {
 Status hand_over_stops(const SessionDirectory& session) {
   const StopHolder successor{process::get_stop_session(get_session_tag(session))};
   // A node server that was started by hand has no tag.
-  if (load_plan(session).value_or(LaunchPlan{}).kind == SessionKind::kLocal && !has_lost_tag(session)) {
+  if (load_launch_record(session).plan.value_or(LaunchPlan{}).kind == SessionKind::kLocal &&
+      !has_lost_tag(session)) {
     for (const DaemonIdentity& daemon : load_saved_daemons(session)) {
       end_lock_holders(format_incarnation_lock_id(daemon.incarnation), {SIGKILL});
       const auto previous = process::find_stop_session(daemon.incarnation);

@@ -11,6 +11,7 @@
 #include "tgfs/launch/commands.h"
 #include "tgfs/launch/daemon_start.h"
 #include "tgfs/launch/health.h"
+#include "tgfs/launch/launch_record.h"
 #include "tgfs/launch/session_processes.h"
 
 namespace tgfs {
@@ -84,7 +85,7 @@ Result<ExitStatus> run_simulation_start(const CommandContext& context, const std
   if (!topology) return forward_error(topology);
   const Result<SessionDirectory> session = SessionDirectory::open(context.session_directory);
   if (!session) return forward_error(session);
-  const std::optional<LaunchPlan> plan = load_plan(*session);
+  const std::optional<LaunchPlan> plan = load_launch_record(*session).plan;
   if (!plan || plan->workload.node_count == 0) {
     return make_error(EINVAL, "the session in {} was not started with --workload or --simulate",
                       session->get_path());

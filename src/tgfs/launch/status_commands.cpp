@@ -8,7 +8,7 @@
 #include "tgfs/command/options.h"
 #include "tgfs/launch/commands.h"
 #include "tgfs/launch/health.h"
-#include "tgfs/launch/launch_plan.h"
+#include "tgfs/launch/launch_record.h"
 
 namespace tgfs {
 namespace {
@@ -88,7 +88,7 @@ Result<SessionStatus> query_status(const CommandContext& context, Duration wait_
                          *counters};
   }
   const std::string address = session->load_state(SavedState::kAddress).value_or("");
-  const std::optional<LaunchPlan> plan = load_plan(*session);
+  const std::optional<LaunchPlan> plan = load_launch_record(*session).plan;
   const bool is_single_host = plan && plan->is_single_host();
   return SessionStatus{{{"status", health},
                         {"session", session->get_path()},

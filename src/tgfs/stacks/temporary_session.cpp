@@ -74,7 +74,7 @@ Result<TemporarySession> start_temporary_session(std::vector<std::string> launch
     Status status = run_subcommand("down", directory, {});
     // Only this state can resume the processes on a host that has not confirmed.
     if (const auto session = SessionDirectory::open(directory);
-        session && session->has_state(SavedState::kLaunchPlan)) {
+        session && session->has_state(SavedState::kLaunchRecord)) {
       print_diagnostic(
           fmt::format("the temporary session has not ended; run `tgfs down --session {}`", directory));
       return status;

@@ -4,7 +4,7 @@
 
 #include "base/common/lines.h"
 #include "base/common/parsing.h"
-#include "tgfs/launch/launch_plan.h"
+#include "tgfs/launch/launch_record.h"
 #include "tgfs/launch/slurm_job.h"
 #include "tgfs/stacks/group_selection.h"
 #include "tgfs/stacks/job_observer.h"
@@ -16,7 +16,7 @@ namespace {
 // Returns the `--slurm-job` of the session, or an empty string.
 std::string load_session_job(const std::string& session_directory) {
   const Result<SessionDirectory> directory = SessionDirectory::open(session_directory);
-  const std::optional<LaunchPlan> plan = directory ? load_plan(*directory) : std::nullopt;
+  const std::optional<LaunchPlan> plan = directory ? load_launch_record(*directory).plan : std::nullopt;
   return plan ? plan->remote.get_slurm_job() : "";
 }
 

@@ -11,7 +11,8 @@ export TGFS_SSH_COMMAND=$PWD/failing_ssh
 start_job 1 sleep 600
 tgfs watch job --hosts n1 --network 127.0.0.0/8 > tool_output 2>&1 &
 tool_pid=$!
-wait_until has_files 1 '/tmp/tgfs-stacks-*/launch_timeout'
+wait_until has_files 1 '/tmp/tgfs-stacks-*/address'
+wait_until eval '! pgrep -f "^/proc/self/exe up" > /dev/null'
 directory=$(echo /tmp/tgfs-stacks-*)
 wait_until tgfs write --session "$directory" jobs/job/@all/ctl stop
 if ((trigger)); then

@@ -17,9 +17,10 @@ exec ssh $host "unshare --map-current-user --pid --fork --mount-proc $*"
 FLUX = """#!/bin/bash
 echo "$FLUX_URI $*" >>/run/cluster/flux_calls
 [[ $1 == jobs ]] && exec cat /run/cluster/job_state
-[[ $* =~ ^exec\\ --jobid=1234\\ --dir=/\\ --rank=([0-9]+)\\ (.*) ]] || exit 1
+[[ "$1 $2 $3" == 'exec --jobid=1234 --dir=/' ]] || exit 1
 hosts=(cn6 cn5 n1)
-exec ssh "${hosts[BASH_REMATCH[1]]}" "${BASH_REMATCH[2]}"
+# Standard output appears only at the end.
+echo "$(ssh "${hosts[${4#--rank=}]}" "$(printf '%q ' "${@:5}")")"
 """
 
 
