@@ -60,9 +60,10 @@ Status check_signal_is_deliverable(const Process& process, int signal_number) {
   return {};
 }
 
-Status check_no_thread_waits_for_mount(const Process& process) {
+Status check_no_thread_waits_for_mount(const Process& process, uint64_t thread_count) {
   Status status;
-  for (const pid_t thread_id : process.list_threads().value_or(std::vector<pid_t>())) {
+  for (const pid_t thread_id : thread_count == 1 ? std::vector{process.get_pid()}
+                                                 : process.list_threads().value_or(std::vector<pid_t>())) {
     if (status) status = check_not_waiting_for_mount(process, read_blocked_context(process, thread_id));
   }
   return status;
@@ -112,7 +113,7 @@ Status ProcessController::apply_command(const Process& process, const WriteReque
     on_state_(process.get_key(), StopChange::kResuming);
     return resume_process(process).map([&] { on_state_(process.get_key(), StopChange::kResumed); });
   }
-  if (process.is_tgfs_daemon()) return make_daemon_error();
+  if (process.is_tgfs_daemon(stat->command)) return make_daemon_error();
   if (kind == Command::kKill) return send_signal(process, SIGKILL);
   if (kind == Command::kSignal) return send_signal(process, command->signal_number);
 
@@ -130,9 +131,9 @@ Status ProcessController::apply_command(const Process& process, const WriteReque
       return result.status;
     });
   event.kind = Event::kHold;
-  return hold_process(process, **tracked, {.event = event, .path = format_path(process, rank)}).map([&] {
-    on_state_(process.get_key(), StopChange::kStopped);
-  });
+  return hold_process(process, **tracked, {.event = event, .path = format_path(process, rank)},
+                      stat->thread_count)
+      .map([&] { on_state_(process.get_key(), StopChange::kStopped); });
 }
 
 Status ProcessController::adopt_hit(const Process& process) {
@@ -156,14 +157,14 @@ StopHolder ProcessController::get_identity() {
   return identity_;
 }
 
-Status ProcessController::hold_process(const Process& process, TrackedProcess& tracked,
-                                       TableRequest request) {
+Status ProcessController::hold_process(const Process& process, TrackedProcess& tracked, TableRequest request,
+                                       uint64_t thread_count) {
   const StopHolder& holder = request.event.caller;
   // Outside the row's lock, because these can take long.
   const Result<StopState> lasting_state = read_lasting_stop_state(process);
   Status status = lasting_state.and_then([&](StopState state) {
     return check_signal_is_deliverable(process, SIGSTOP).and_then([&] {
-      return state == StopState::kRunning ? check_no_thread_waits_for_mount(process) : Status();
+      return state == StopState::kRunning ? check_no_thread_waits_for_mount(process, thread_count) : Status();
     });
   });
   // Before the signal, because this process may be paused right after it.

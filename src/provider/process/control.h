@@ -55,7 +55,8 @@ class ProcessController {
 
   Result<TrackedPointer> track_process(ProcessId id);
   // These require `tracked.mutex`.
-  Status hold_process(const Process& process, TrackedProcess& tracked, TableRequest request);
+  Status hold_process(const Process& process, TrackedProcess& tracked, TableRequest request,
+                      uint64_t thread_count);
   Result<TableResult> apply_request(const Process& process, TrackedProcess& tracked, TableRequest request);
   Status watch_lease(TrackedProcess& tracked);
   void poll_process(TrackedProcess& tracked);

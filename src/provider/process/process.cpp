@@ -232,10 +232,10 @@ bool Process::has_wakeup_mark(pid_t thread_id) const {
   return has_mark(0, server_pid_) || has_mark(server_pid_ + 1, INT32_MAX);
 }
 
-bool Process::is_tgfs_daemon() const {
-  const std::string command = read_file("comm").value_or("");
-  if (pid_ == getpid() || command == fmt::format("{}\n", kDaemonCommand)) return true;
-  if (is_helper_command(trim_text(command))) return true;
+bool Process::is_tgfs_daemon() const { return is_tgfs_daemon(trim_text(read_file("comm").value_or(""))); }
+
+bool Process::is_tgfs_daemon(std::string_view command) const {
+  if (pid_ == getpid() || command == kDaemonCommand || is_helper_command(command)) return true;
   if (!command.starts_with("tgfs")) return false;
   // These subcommands are the parents of daemons.
   const std::string command_line = read_file("cmdline").value_or("");

@@ -69,6 +69,8 @@ class Process : public std::enable_shared_from_this<Process> {
   bool set_as_signal_owner(int descriptor, int signal_number) const;
   // Whether this is the calling process, or a tgfs daemon of any session.
   bool is_tgfs_daemon() const;
+  // The same for a caller that has read ProcessStat::command.
+  bool is_tgfs_daemon(std::string_view command) const;
   // Whether the process may see other thread IDs than the calling process does.
   bool is_in_other_pid_namespace() const;
   // A mark tells the node servers of other sessions that reads wake the thread. Async-signal-safe.

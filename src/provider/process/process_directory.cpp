@@ -119,8 +119,8 @@ class ProcessEntry : public Entry {
   const QualifiedRank* get_qualified_rank() const override { return qualified_rank_.get(); }
 
  protected:
-  Status check_rank(Blocking blocking, bool needs_new_scan) const {
-    return state_->scanner.check_rank(*process_, rank_evidence_, blocking, needs_new_scan);
+  Status check_rank(Blocking blocking, TimePoint min_scan_time = {}) const {
+    return state_->scanner.check_rank(*process_, rank_evidence_, blocking, min_scan_time);
   }
 
   // Each file has its own key, so a read that hangs holds up neither `ctl` nor the other files. All files of
@@ -167,8 +167,7 @@ class ProcessFile : public ProcessEntry {
   }
 
   Result<Bytes> read_with_queries(const ByteRange& range, Blocking blocking, QueryContext& queries) override {
-    if (const Status status = check_rank(blocking, /*needs_new_scan=*/false); !status)
-      return forward_error(status);
+    if (const Status status = check_rank(blocking); !status) return forward_error(status);
     if (blocking == Blocking::kForbidden) {
       return type_.content == Content::kStacks && !thread_
                  ? read_stacks(make_stack_read(range), blocking, queries)
@@ -194,7 +193,7 @@ class ProcessFile : public ProcessEntry {
         command && command->kind == ControlCommand::Kind::kClear)
       return state_->breakpoints.clear_breakpoints(*process_, command->location, command->lease_name);
     if (!continues_stop(request.data)) {
-      if (Status status = check_rank(blocking, /*needs_new_scan=*/true); !status) return status;
+      if (Status status = check_rank(blocking, request.arrival_time); !status) return status;
     }
     return state_->command_retrier.run_command(state_->modules, continues_stop(request.data), [&] {
       return state_->controller.apply_command(*process_, request, is_rank_ ? qualified_rank_.get() : nullptr);
@@ -206,7 +205,7 @@ class ProcessFile : public ProcessEntry {
     if (type_.content != Content::kControl || blocking == Blocking::kForbidden || !command ||
         command->kind != ControlCommand::Kind::kBreak)
       return write(request, blocking);
-    if (Status status = check_rank(blocking, /*needs_new_scan=*/true); !status) return status;
+    if (Status status = check_rank(blocking, request.arrival_time); !status) return status;
     const Breakpoint breakpoint{std::string(command->location), std::string(command->lease_name),
                                 get_lease_owner(command->lease_name, request.lease_owner),
                                 command->lease_duration};
@@ -358,8 +357,7 @@ class CoreFile : public ProcessEntry {
 
  private:
   Status check_read(Blocking blocking) const {
-    return blocking == Blocking::kAllowed ? check_rank(blocking, /*needs_new_scan=*/false)
-                                          : make_would_block_error();
+    return blocking == Blocking::kAllowed ? check_rank(blocking) : make_would_block_error();
   }
 
   CoreReader reader_;

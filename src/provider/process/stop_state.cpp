@@ -193,13 +193,19 @@ class StateObserver {
   bool may_be_stopped_ = false;
 };
 
-// Whether a SIGSTOP is pending or a group stop has begun. A thread joins it only after its system call.
+// Whether a SIGSTOP is pending or a group stop has begun, if `status` of any thread shows that. A thread
+// joins the stop only after its system call.
+std::optional<bool> find_stop_beginning(const ThreadStatus& status) {
+  if ((status.shared_pending_signals & get_signal_bit(SIGSTOP)) != 0 || status.state == 'T') return true;
+  // The start of a group stop ends every interruptible sleep.
+  return status.state == 'S' ? std::optional(false) : std::nullopt;
+}
+
 bool has_begun_to_stop(const Process& process) {
   for (const pid_t thread_id : process.list_threads().value_or(std::vector<pid_t>())) {
-    const auto status = read_thread_status(process, thread_id);
-    if (status && (status->shared_pending_signals & get_signal_bit(SIGSTOP)) != 0) return true;
-    // The start of a group stop ends every interruptible sleep.
-    if (status && (status->state == 'T' || status->state == 'S')) return status->state == 'T';
+    if (const auto has_begun =
+            find_stop_beginning(read_thread_status(process, thread_id).value_or(ThreadStatus())))
+      return *has_begun;
   }
   return false;
 }
@@ -248,12 +254,20 @@ Result<ThreadStatus> read_untraced_status(const Process& process, pid_t thread_i
 }
 
 Result<StopState> read_stop_state(const Process& process) {
+  const auto main_status = read_untraced_status(process, process.get_pid());
+  if (!main_status) return forward_error(main_status);
+  // The main thread mostly decides alone, which saves the listing.
+  const bool is_only_thread = main_status->thread_count == 1;
+  if (is_only_thread && main_status->state == 'T') return StopState::kStopped;
+  if (main_status->state == 'S' || (is_only_thread && main_status->state == 'R'))
+    return find_stop_beginning(*main_status) == true ? StopState::kStopping : StopState::kRunning;
   const auto thread_ids = process.list_threads();
   if (!thread_ids) return forward_error(thread_ids);
   std::string states;
   int64_t zombie_count = 0;  // Of the exited threads that the kernel keeps.
   for (const pid_t thread_id : *thread_ids) {
-    const auto status = read_untraced_status(process, thread_id);
+    const auto status =
+        thread_id == process.get_pid() ? main_status : read_untraced_status(process, thread_id);
     if (!status && status.error().code != ESRCH) return forward_error(status);
     if (status && !status->has_exited()) states += status->state;
     if (status && status->has_exited() && (thread_id == process.get_pid() || status->tracer_id != 0))

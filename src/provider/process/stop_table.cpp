@@ -89,15 +89,19 @@ class RowFile {
     file.name_ = fmt::format("{}{}", *prefix, key);
     for (const char* directory : kDirectories) {
       const std::string path = fmt::format("{}/{}", directory, file.name_);
-      const FileDescriptor descriptor = open_private_file(path, O_RDONLY);
+      FileDescriptor descriptor = open_private_file(path, O_RDWR);
+      if (!descriptor && errno == EROFS) descriptor = open_private_file(path, O_RDONLY);
       if (!descriptor && (errno == EMFILE || errno == ENFILE || errno == ENOMEM))
         return make_system_error(path);
       if (!descriptor) continue;
       file.path_ = path;
       std::array<char, 4096> buffer;
       std::string bytes;
-      for (ssize_t size = 0; (size = ::read(descriptor.get(), buffer.data(), buffer.size())) > 0;)
-        bytes.append(buffer.data(), size);
+      for (ssize_t size = buffer.size(); std::cmp_equal(size, buffer.size());) {
+        size = ::read(descriptor.get(), buffer.data(), buffer.size());
+        bytes.append(buffer.data(), std::max<ssize_t>(size, 0));
+      }
+      file.descriptor_ = std::move(descriptor);
       if (const size_t start = bytes.find('\n'); start != std::string::npos)
         file.bytes_ = bytes.substr(start + 1, parse_leading_number(bytes));
       break;
@@ -115,32 +119,33 @@ class RowFile {
     }
     const std::string bytes = encode_value(row);
     if (bytes == bytes_) return {};
-    if (!path_.empty()) return write_file(path_, /*flags=*/0, bytes);
+    if (!path_.empty()) return write_file(path_, descriptor_, bytes);
     Status status;
     for (const char* directory : kDirectories) {
-      status = write_file(fmt::format("{}/{}", directory, name_), O_CREAT | O_EXCL, bytes);
+      const std::string path = fmt::format("{}/{}", directory, name_);
+      const FileDescriptor file = open_private_file(path, O_WRONLY | O_CREAT | O_EXCL);
+      status = write_file(path, file, bytes);
+      if (!status && file) unlink(path.c_str());
       if (status || status.error().code == EMFILE) break;
     }
     return status;
   }
 
  private:
-  static Status write_file(const std::string& path, int flags, const std::string& bytes) {
+  static Status write_file(const std::string& path, const FileDescriptor& file, const std::string& bytes) {
     const std::string text = fmt::format("{}\n{}", bytes.size(), bytes);
     const auto size = static_cast<ssize_t>(text.size());
-    const FileDescriptor file = open_private_file(path, O_WRONLY | flags);
     // A short write would damage the previous row.
     constexpr ssize_t kMinBlockSize = 1024;
     if (file && size > kMinBlockSize) errno = posix_fallocate(file.get(), 0, size);
-    if (file && (size <= kMinBlockSize || errno == 0) && ::write(file.get(), text.data(), size) == size)
+    if (file && (size <= kMinBlockSize || errno == 0) && pwrite(file.get(), text.data(), size, 0) == size)
       return {};
-    Status status = make_system_error("cannot record the stop in " + path);
-    if (file && (flags & O_CREAT) != 0) unlink(path.c_str());
-    return status;
+    return make_system_error("cannot record the stop in " + path);
   }
 
   std::string name_;
   std::string path_;  // Empty if there is no file.
+  FileDescriptor descriptor_;
   std::string bytes_;
 };
 
@@ -153,28 +158,24 @@ FileDescriptor lock_row(const Process& process, TimePoint deadline) {
   return file;
 }
 
-struct PendingSignals {
-  uint64_t thread_signals = 0;
-  uint64_t process_signals = 0;
-  bool is_traced = false;
-
-  bool operator==(const PendingSignals&) const = default;
-};
-
-// A thread that has exited has no signals.
-Result<PendingSignals> read_pending_signals(const Process& process, pid_t thread_id) {
-  auto text = process.read_thread_file(thread_id != 0 ? thread_id : process.get_pid(), "status");
-  if (!text && text.error().code == ESRCH) {
-    thread_id = 0;
-    text = process.read_file("status");
+// Returns the status of the thread that has last got SIGSTOP. Without one, or after its exit, returns that of
+// the main thread without its own pending signals.
+Result<ThreadStatus> read_signaled_status(const Process& process, const StoredRow& row, bool may_lock) {
+  const auto read_status = may_lock ? read_thread_status : read_thread_status_without_mutex;
+  if (row.thread_id != 0) {
+    auto status = read_status(process, static_cast<pid_t>(row.thread_id));
+    if (status || status.error().code != ESRCH) return status;
   }
-  return text.map([&](const std::string& status) {
-    const auto parse_field = [&](std::string_view name) {
-      return parse_leading_number(find_field(status, name).value_or(""), 16);
-    };
-    return PendingSignals{thread_id != 0 ? parse_field("SigPnd") : 0, parse_field("ShdPnd"),
-                          parse_field("TracerPid") != 0};
-  });
+  auto status = read_status(process, process.get_pid());
+  if (status) status->pending_signals = 0;
+  return status;
+}
+
+bool has_stop_signal(uint64_t signals) { return (signals & get_signal_bit(SIGSTOP)) != 0; }
+
+// One in an uninterruptible sleep would not stop the other threads.
+bool takes_signals(const ThreadStatus& status) {
+  return std::string_view("RSTt").find(status.state) != std::string_view::npos;
 }
 
 // The rows in which this process's session is a holder, in case a cleanup of /tmp removes their files.
@@ -200,8 +201,8 @@ class RowCopies {
     if (position == rows_.end()) return {};
     StoredRow row = position->second.second;
     lock.unlock();
-    const auto signals = read_pending_signals(process, static_cast<pid_t>(row.thread_id));
-    return signals && (signals->thread_signals & get_signal_bit(SIGSTOP)) != 0 ? row : StoredRow();
+    const auto status = read_signaled_status(process, row, /*may_lock=*/true);
+    return status && has_stop_signal(status->pending_signals) ? row : StoredRow();
   }
 
   void add_missing_rows(std::map<uint64_t, StoredRow>& rows) {
@@ -214,22 +215,24 @@ class RowCopies {
   std::map<uint64_t, std::pair<uint64_t, StoredRow>> rows_;  // By key, with the session.
 };
 
-// Sets `signals` to those that were pending both before and after the state was read.
+// Sets `thread` as read_signaled_status. Its SIGSTOP was the same before and after the state was read.
 Result<StopObservation> observe_process(const Process& process, const StoredRow& row,
-                                        const TableRequest& request, PendingSignals& signals) {
+                                        const TableRequest& request, ThreadStatus& thread) {
   constexpr int kMaxAttemptCount = 4;
-  const auto thread_id = static_cast<pid_t>(row.thread_id);
-  const auto has_own_signal = [&] { return (signals.thread_signals & get_signal_bit(SIGSTOP)) != 0; };
+  const Kind kind = request.event.kind;
+  const auto has_own_signal = [&] { return has_stop_signal(thread.pending_signals); };
   std::optional<StopState> state;
+  bool is_traced = false;
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
-    const auto current = read_pending_signals(process, thread_id);
-    if (!current) return forward_error(current);
-    const PendingSignals previous = std::exchange(signals, *current);
-    if (state && ((previous.thread_signals ^ signals.thread_signals) & get_signal_bit(SIGSTOP)) == 0) {
-      signals.is_traced |= previous.is_traced;
-      break;
+    // A new row has no signal to compare.
+    if (attempt > 0 || kind != Kind::kHold || row.thread_id != 0 || !request.read_state) {
+      const auto current = read_signaled_status(process, row, /*may_lock=*/request.read_state != nullptr);
+      if (!current) return forward_error(current);
+      const ThreadStatus previous = std::exchange(thread, *current);
+      const bool is_unchanged = state && has_stop_signal(previous.pending_signals) == has_own_signal();
+      is_traced = thread.tracer_id != 0 || (is_unchanged && previous.tracer_id != 0);
+      if (is_unchanged) break;
     }
-    const Kind kind = request.event.kind;
     const bool needs_state = kind == Kind::kHold || request.event.policy == StopPolicy::kLeaveStopped;
     const bool is_proven = row.phase == StopPhase::kMarked && has_own_signal();
     if (!request.read_state || (!needs_state && (is_proven || row.holders.empty()))) break;
@@ -241,24 +244,23 @@ Result<StopObservation> observe_process(const Process& process, const StoredRow&
   }
   return StopObservation{
       .state = state,
-      .is_traced = signals.is_traced,
+      .is_traced = is_traced,
       .has_own_signal = has_own_signal(),
-      .has_foreign_stop = (signals.process_signals & get_signal_bit(SIGSTOP)) != 0,
-      .has_pending_resume = (signals.process_signals & get_signal_bit(SIGCONT)) != 0,
+      .has_foreign_stop = has_stop_signal(thread.shared_pending_signals),
+      .has_pending_resume = (thread.shared_pending_signals & get_signal_bit(SIGCONT)) != 0,
       .is_sender_alive = row.sender_pid != 0 && kill(static_cast<pid_t>(row.sender_pid), 0) == 0};
 }
 
-// Prefers the main thread, but one in an uninterruptible sleep would not stop the others.
-pid_t choose_thread(const Process& process) {
-  const auto takes_signals = [&](pid_t thread_id) {
-    const auto status = read_thread_status(process, thread_id);
-    return status && std::string_view("RSTt").find(status->state) != std::string_view::npos;
-  };
-  if (takes_signals(process.get_pid())) return process.get_pid();
-  const std::vector<pid_t> thread_ids = process.list_threads().value_or(std::vector{process.get_pid()});
-  const auto thread_id = std::ranges::find_if(thread_ids, takes_signals);
+// Prefers the main thread. `thread` is from read_signaled_status for `row`.
+pid_t choose_thread(const Process& process, const StoredRow& row, const ThreadStatus& thread) {
+  const pid_t pid = process.get_pid();
+  if ((row.thread_id == 0 || std::cmp_equal(row.thread_id, pid)) && takes_signals(thread)) return pid;
+  const std::vector<pid_t> thread_ids = process.list_threads().value_or(std::vector{pid});
+  const auto thread_id = std::ranges::find_if(thread_ids, [&](pid_t id) {
+    return read_thread_status(process, id).map(takes_signals).value_or(false);
+  });
   if (thread_id != thread_ids.end()) return *thread_id;
-  return thread_ids.empty() ? process.get_pid() : thread_ids.back();
+  return thread_ids.empty() ? pid : thread_ids.back();
 }
 
 // SIGCONT also discards the other stop signals, which may have a handler.
@@ -332,10 +334,10 @@ Result<TableResult> apply_table_request(const Process& process, uint64_t key, co
   StoredRow previous_row = file->get_row();
   if (copies != nullptr && previous_row.holders.empty())
     previous_row = copies->find_lasting_row(process, key);
-  PendingSignals signals;
+  ThreadStatus thread;
   const auto observation = request.event.kind == Kind::kResume
                                ? StopObservation()
-                               : observe_process(process, previous_row, request, signals);
+                               : observe_process(process, previous_row, request, thread);
   if (!observation) return forward_error(observation);
   const TableResult result{
       compute_stop_transition(previous_row.get_entry(), *observation, request.event, Clock::now()),
@@ -347,13 +349,13 @@ Result<TableResult> apply_table_request(const Process& process, uint64_t key, co
   row.set_entry(result.entry);
   row.path = result.path;
   if (result.signal == StopSignal::kStopThread) {
-    row.thread_id = choose_thread(process);
+    row.thread_id = choose_thread(process, previous_row, thread);
     row.sender_pid = getpid();
   }
   if (request.hit_thread_id != 0 && row.holders.size() == 1) row.thread_id = request.hit_thread_id;
   Status status;
   if (result.signal == StopSignal::kContinue && request.prepare_resume) request.prepare_resume();
-  if (result.signal == StopSignal::kContinue) status = resume_process(process, signals.process_signals);
+  if (result.signal == StopSignal::kContinue) status = resume_process(process, thread.shared_pending_signals);
   if (result.signal == StopSignal::kStopProcess) status = process.send_signal(SIGSTOP);
   if (status) status = file->save_row(row);
   if (status && copies != nullptr) copies->update_row(key, request.event.caller.session, row);

@@ -47,6 +47,11 @@ std::optional<ThreadStatus> parse_thread_status(std::string_view text) {
   return status;
 }
 
+Result<ThreadStatus> parse_status_file(std::string_view text) {
+  if (const auto status = parse_thread_status(text)) return *status;
+  return make_exited_error();
+}
+
 }  // namespace
 
 uint64_t ThreadStatus::get_discarded_signals() const {
@@ -69,10 +74,11 @@ std::string read_mount_type(const Process& process, uint64_t mount_id) {
 }
 
 Result<ThreadStatus> read_thread_status(const Process& process, pid_t thread_id) {
-  const auto text = process.read_thread_file(thread_id, ThreadFile::kStatus);
-  if (!text) return forward_error(text);
-  if (const auto status = parse_thread_status(*text)) return *status;
-  return make_exited_error();
+  return process.read_thread_file(thread_id, ThreadFile::kStatus).and_then(parse_status_file);
+}
+
+Result<ThreadStatus> read_thread_status_without_mutex(const Process& process, pid_t thread_id) {
+  return process.read_thread_file(thread_id, "status").and_then(parse_status_file);
 }
 
 std::optional<ThreadStatus> read_tracee_status(pid_t thread_id) {

@@ -98,6 +98,7 @@ class RankIdentifier {
                                     processes.front()->library == CommunicationLibrary::kMpi;
       const bool is_launching = is_launcher || (task->has_inner_job && !is_communicating);
       has_launching_task |= is_launching;
+      max_attempt_ = std::max(max_attempt_, task->claim.attempt);
       has_working_task |= !is_launching && !task->is_adopted();
       // A task that launches another job stays a rank of a job whose other tasks don't.
       if (is_launcher) processes = {task->root};
@@ -125,7 +126,7 @@ class RankIdentifier {
     const ProcessInfo& root = *task.root;
     if (is_former_worker(root)) return true;
     // Each torchrun agent counts its own restarts, so only orphans and siblings are compared by attempt.
-    if (has_candidate([&](const Candidate& other) {
+    if (task.claim.attempt < max_attempt_ && has_candidate([&](const Candidate& other) {
           return other.task->claim.attempt > task.claim.attempt &&
                  (task.is_adopted() || other.task->root->stat.parent_pid == root.stat.parent_pid);
         })) {
@@ -342,6 +343,7 @@ class RankIdentifier {
   const std::vector<const Task*>& tasks_;
   const Job& previous_;
   Candidates candidates_;
+  uint32_t max_attempt_ = 0;
   std::map<uint32_t, Candidates> rejected_;
   Job job_;
 };

@@ -125,9 +125,9 @@ std::optional<RankIdentity> ProcessScanner::find_rank(const Process& process) {
 }
 
 Status ProcessScanner::check_rank(const Process& process, RankEvidence evidence, Blocking blocking,
-                                  bool needs_new_scan) {
+                                  TimePoint min_scan_time) {
   if (evidence == RankEvidence::kProof) return {};
-  SnapshotPointer snapshot = needs_new_scan ? nullptr : get_snapshot_since(Clock::now() - kMaxSnapshotAge);
+  SnapshotPointer snapshot = get_snapshot_since(std::max(min_scan_time, Clock::now() - kMaxSnapshotAge));
   if (!snapshot) {
     const auto scanned = scan_processes(blocking);
     if (!scanned && blocking == Blocking::kForbidden) return make_would_block_error();

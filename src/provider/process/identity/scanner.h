@@ -48,8 +48,9 @@ class ProcessScanner {
   // Returns nothing unless `process` is a rank. Reuses a recent snapshot that includes the process.
   std::optional<RankIdentity> find_rank(const Process& process);
   // `process` was a rank in an earlier scan. Returns ESTALE if it has since turned out to be a wrapper, or
-  // may be one. Reuses a recent snapshot unless `needs_new_scan` is set.
-  Status check_rank(const Process& process, RankEvidence evidence, Blocking blocking, bool needs_new_scan);
+  // may be one. Reuses a recent snapshot whose scan started at or after `min_scan_time`.
+  Status check_rank(const Process& process, RankEvidence evidence, Blocking blocking,
+                    TimePoint min_scan_time);
   // As ProcessSnapshot::list_descendants, after a scan.
   Result<std::vector<ProcessPointer>> list_descendants(const Process& process);
 
