@@ -190,12 +190,14 @@ Status ProcessController::hold_process(const Process& process, TrackedProcess& t
     return other.is_lease() && other.server != holder.server;
   });
   request.read_state = read_stop_state;
+  // A tracer that keeps continuing the process lets it finish a system call before it takes the signal.
+  const bool may_leave_signal_pending = lasting_state != StopState::kRunning || !holder.is_lease();
   const auto is_decided = [&] {
     if (!result) return result.error().code == ESRCH || result.error().code == ESHUTDOWN;
     return Clock::now() >= holder.expiry ||
            (result->entry.is_confirmed() && result->state == StopState::kStopped) ||
            (result->state == StopState::kDebugged &&
-            (result->entry.is_confirmed() || result->has_own_signal));
+            (result->entry.is_confirmed() || (result->has_own_signal && may_leave_signal_pending)));
   };
   const bool is_in_time = is_decided() || wait_until(kStopTimeout, [&] {
                             result = repeat_request();
