@@ -7,7 +7,8 @@
 namespace tgfs::simulation {
 namespace {
 
-ClusterOptions make_cluster_options(uint32_t node_count, uint32_t machine_count) {
+ClusterOptions make_cluster_options(const ScaleOptions& options) {
+  const auto [node_count, machine_count, is_shuffled] = options;
   constexpr uint32_t kFanOut = 32;
   uint32_t relay_count = 0;
   for (uint32_t width = node_count; width > kFanOut; relay_count += width)
@@ -16,7 +17,8 @@ ClusterOptions make_cluster_options(uint32_t node_count, uint32_t machine_count)
                     .rank_count = 32 * node_count,
                     .class_count = 40,
                     .stack_bytes = 4096,
-                    .should_log_reads = false},
+                    .should_log_reads = false,
+                    .is_shuffled = is_shuffled},
           .relay_count = relay_count,
           .fan_out = kFanOut,
           .has_preferred_parents = true,
@@ -26,8 +28,8 @@ ClusterOptions make_cluster_options(uint32_t node_count, uint32_t machine_count)
 
 class ScaleRun {
  public:
-  ScaleRun(uint64_t seed, uint32_t node_count, uint32_t machine_count)
-      : scheduler_(seed, false), cluster_(scheduler_, make_cluster_options(node_count, machine_count)) {}
+  ScaleRun(uint64_t seed, const ScaleOptions& options)
+      : scheduler_(seed, false), cluster_(scheduler_, make_cluster_options(options)) {}
 
   RunResult run_phases() {
     fmt::print(kRowFormat, "phase", "messages", "bytes", "front_messages", "front_bytes_in",
@@ -41,6 +43,7 @@ class ScaleRun {
     measure_phase("open again", [this] { early_handle_ = open_group("jobs/sim/@all:stragglers=skip/ctl"); });
     measure_phase("first read", [this] { read_group(); });
     measure_phase("read", [this] { read_group(); });
+    for (int count = 0; count < 3; ++count) measure_phase("open, read and print", [this] { print_stacks(); });
     measure_phase("write", [this] { write_group(); });
     std::set<uint32_t> machines;
     const uint32_t machine_count = cluster_.get_options().machine_count;
@@ -131,9 +134,9 @@ class ScaleRun {
     return std::move(result).value().value();
   }
 
-  GroupHandle open_group(const char* path) {
+  GroupHandle open_group(const char* path, OpenMode mode = OpenMode::kWrite) {
     return run_operation<GroupHandle>([&](Callback<GroupHandle> on_done) {
-      get_service().open_group(parse_path(path).value(), OpenMode::kWrite, std::move(on_done));
+      get_service().open_group(parse_path(path).value(), mode, std::move(on_done));
     });
   }
 
@@ -141,6 +144,21 @@ class ScaleRun {
     const auto report =
         run_operation<Report>(std::bind_front(&GroupService::read_group, &get_service(), handle_));
     scheduler_.check(report.is_complete() == is_complete, "a read has the wrong status");
+  }
+
+  // All that the front end does for `cat`.
+  void print_stacks() {
+    constexpr uint64_t kReadBytes = 1 << 20;
+    const GroupHandle handle = open_group("jobs/sim/@all/stack", OpenMode::kRead);
+    const auto report =
+        run_operation<Report>(std::bind_front(&GroupService::read_group, &get_service(), handle));
+    scheduler_.check(report.is_complete(), "a read is partial");
+    get_front_end().run_task([&] {
+      get_service().save_group(handle);
+      for (uint64_t offset = 0; offset < report.content.size(); offset += kReadBytes)
+        report.content.get_range(offset, kReadBytes).render_chunks();
+      get_service().close_group(handle);
+    });
   }
 
   void write_group() {
@@ -157,11 +175,11 @@ class ScaleRun {
 
 }  // namespace
 
-RunResult run_at_scale(uint64_t seed, uint32_t node_count, uint32_t machine_count) {
+RunResult run_at_scale(uint64_t seed, const ScaleOptions& options) {
   // With fast bins, glibc charges the front end for consolidating the memory that all other daemons have
   // freed.
   mallopt(M_MXFAST, 0);
-  return ScaleRun(seed, node_count, machine_count).run_phases();
+  return ScaleRun(seed, options).run_phases();
 }
 
 }  // namespace tgfs::simulation

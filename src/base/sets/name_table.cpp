@@ -1,8 +1,10 @@
 #include "base/sets/name_table.h"
 
 #include <algorithm>
-
+#include <mutex>
+#include <optional>
 #include <set>
+
 #include "base/sets/partition.h"
 #include "base/sets/sorted_names.h"
 
@@ -19,9 +21,8 @@ KeySets collect_keys(const SortedNames& names) {
   return keys;
 }
 
-// Returns the keys of `names` for each of the sorted `patterns`.
-KeySets collect_keys(const SortedNames& names, std::span<const NamePattern> patterns) {
-  KeySets own_keys = collect_keys(names);
+// Returns `own_keys`, which are those of `names`, for each of the sorted `patterns`.
+KeySets align_keys(const SortedNames& names, KeySets own_keys, std::span<const NamePattern> patterns) {
   KeySets keys(patterns.size());
   for (size_t own_index = 0, index = 0; own_index < own_keys.size() && index < keys.size();) {
     const auto order = names.patterns[own_index] <=> patterns[index];
@@ -70,12 +71,31 @@ NameRun make_run(const NamePattern& pattern, Range keys) {
           .count = static_cast<uint32_t>(keys.end - keys.begin)};
 }
 
+// A value that the first of several threads computes.
+template <typename Value>
+class LazyValue {
+ public:
+  const Value& get_value(const auto& compute) const {
+    const std::lock_guard lock(mutex_);
+    if (!value_) value_ = compute();
+    return *value_;
+  }
+
+ private:
+  mutable std::mutex mutex_;
+  mutable std::optional<Value> value_;
+};
+
 }  // namespace
 
 struct NameTable::Data {
   std::vector<NameRun> runs;
   std::vector<uint32_t> offsets{0};  // The index of each run's first name, then the name count.
   SortedNames sorted;                // Points into `runs`.
+  // Each open of an unchanged job shares the table, and needs these.
+  LazyValue<KeySets> keys;
+  LazyValue<std::string> encoded_runs;
+  LazyValue<std::string> folded_names;
 
   size_t find_run(uint64_t index) const {
     return std::ranges::upper_bound(offsets, index) - offsets.begin() - 1;
@@ -96,7 +116,8 @@ uint32_t NameTable::size() const { return data_->offsets.back(); }
 const SortedNames& NameTable::get_sorted_names() const { return data_->sorted; }
 
 uint64_t NameTable::count_storage_bytes() const {
-  uint64_t byte_count = data_->runs.capacity() * (sizeof(NameRun) + sizeof(uint32_t)) +
+  constexpr uint64_t kLazyBytesPerRun = 16;
+  uint64_t byte_count = data_->runs.capacity() * (sizeof(NameRun) + sizeof(uint32_t) + kLazyBytesPerRun) +
                         data_->sorted.spans.capacity() * sizeof(NameSpan);
   for (const NameRun& run : data_->runs) byte_count += run.prefix.size() + run.suffix.size();
   for (const NamePattern& pattern : data_->sorted.patterns)
@@ -126,8 +147,9 @@ RangeSet NameTable::find_duplicates() const {
 
 RangeSet NameTable::find_indexes(const NameSet& names) const {
   const NameTable selected(names.get_runs());
+  const SortedNames& sorted = selected.data_->sorted;
   return find_key_indexes(data_->sorted, size(),
-                          collect_keys(selected.data_->sorted, data_->sorted.patterns));
+                          align_keys(sorted, collect_keys(sorted), data_->sorted.patterns));
 }
 
 std::vector<NameRun> NameTable::find_missing(std::span<const NameRun> expected) const {
@@ -137,7 +159,9 @@ std::vector<NameRun> NameTable::find_missing(std::span<const NameRun> expected) 
   SortedNames expected_names = sort_names(expected);
   KeySets expected_keys = collect_keys(expected_names);
   expected_names.spans = std::vector<NameSpan>();
-  const KeySets present_keys = collect_keys(data_->sorted, expected_names.patterns);
+  const KeySets present_keys =
+      align_keys(data_->sorted, data_->keys.get_value([this] { return collect_keys(data_->sorted); }),
+                 expected_names.patterns);
   std::vector<NameRun> missing;
   missing.reserve(expected.size());
   for (size_t pattern = 0; pattern < expected_keys.size(); ++pattern) {
@@ -171,8 +195,17 @@ std::vector<NameRun> NameTable::select_runs(const RangeSet& indexes) const {
   return selected;
 }
 
+const std::string& NameTable::get_encoded_runs() const {
+  return data_->encoded_runs.get_value([this] { return encode_value(data_->runs); });
+}
+
 std::string NameTable::format_names(const RangeSet& indexes) const {
   if (indexes.empty()) return {};
+  if (indexes != RangeSet::from_range(0, size())) return format_selected_names(indexes);
+  return data_->folded_names.get_value([&] { return format_selected_names(indexes); });
+}
+
+std::string NameTable::format_selected_names(const RangeSet& indexes) const {
   // Sorting a small subset costs less than visiting every span.
   constexpr uint64_t kSpanVisitsPerSortedName = 16;
   if (indexes.size() < data_->sorted.spans.size() / kSpanVisitsPerSortedName) {

@@ -39,6 +39,8 @@ class NameTable {
   std::vector<NameRun> find_missing(std::span<const NameRun> expected) const;
   // Returns the names at `indexes`, in index order.
   std::vector<NameRun> select_runs(const RangeSet& indexes) const;
+  // Returns the encoding of the runs of all names.
+  const std::string& get_encoded_runs() const;
   // Folds the names at `indexes`.
   std::string format_names(const RangeSet& indexes) const;
   // Folds a partition in one pass. `labels` gives the label of each index from 0 to before size(). Element
@@ -50,6 +52,9 @@ class NameTable {
 
  private:
   struct Data;
+
+  std::string format_selected_names(const RangeSet& indexes) const;
+
   std::shared_ptr<const Data> data_;
 };
 

@@ -135,8 +135,9 @@ std::string GroupManager::save_group(GroupHandle handle) {
   std::string checkpoint;  // As GroupCheckpoint, without a copy of the membership.
   ByteWriter(checkpoint)
       .write(coordinator_.get_session().lineage_id, handle, format_components(group.path), group.is_control,
-             count_members(membership.table.offsets),
-             names.select_runs(RangeSet::from_range(0, names.size())), shares, membership);
+             count_members(membership.table.offsets));
+  checkpoint += names.get_encoded_runs();
+  ByteWriter(checkpoint).write(shares, membership);
   return checkpoint;
 }
 

@@ -231,36 +231,38 @@ void GroupManager::run_open(const Path& path, OpenMode mode, bool may_carry_read
       !resources_.large_reads.contains(compute_sharing_key(path), coordinator_.get_time());
   const auto first_read = can_carry_read ? first_reads_.begin_read(read_path, mode, *filter) : nullptr;
   const auto fallback_budget = choose_memory_use(path, mode) == MemoryUse::kAny ? control_budget_ : nullptr;
-  start_open(
-      coordinator_, job_history_, {path, mode, first_read, resources_.budget, fallback_budget, &locator_},
-      [this, path, first_read, fallback_budget,
-       deadline = coordinator_.get_time() + path.options.timeout - path.options.lookup_duration,
-       on_done = std::move(on_done)](Result<OpenedGroup> group) {
-        if (!group) {
-          first_reads_.discard_read(first_read);
-          return on_done(forward_error(group));
-        }
-        // Keeps the group open until every caller has its handle.
-        const OperationQueues::QueueId queue = queues_.create_queue(group->id);
-        const auto membership = first_reads_.share_membership(first_read.get(), std::move(group->membership));
-        const uint64_t storage_bytes = count_storage_bytes(*membership);
-        auto reservation = reserve_memory(resources_.budget, storage_bytes);
-        if (!reservation && fallback_budget) reservation = reserve_memory(fallback_budget, storage_bytes);
-        on_done(std::move(reservation).map([&](SharedReservation memory) {
-          return SharedOpen{{.files = {.group = group->id},
-                             .membership = membership,
-                             .path = path,
-                             .memory = std::move(memory),
-                             .is_control = group->write_access == WriteAccess::kControlCommands,
-                             .open_deadline = deadline},
-                            first_read};
-        }));
-        // A single file has no report, and `read_file` takes the results itself.
-        if (first_read && path.get_selector_count() > 0 && first_read->is_ready())
-          render_first_read(path, first_read);
-        first_reads_.discard_read(first_read);
-        queues_.release_queue(queue);
-      });
+  start_open(coordinator_, job_history_,
+             {path, mode, first_read, resources_.budget, fallback_budget, &locator_, &resources_.memberships},
+             [this, path, first_read, fallback_budget,
+              deadline = coordinator_.get_time() + path.options.timeout - path.options.lookup_duration,
+              on_done = std::move(on_done)](Result<OpenedGroup> group) {
+               if (!group) {
+                 first_reads_.discard_read(first_read);
+                 return on_done(forward_error(group));
+               }
+               // Keeps the group open until every caller has its handle.
+               const OperationQueues::QueueId queue = queues_.create_queue(group->id);
+               const auto membership =
+                   first_reads_.share_membership(first_read.get(), std::move(group->membership));
+               const uint64_t storage_bytes = count_storage_bytes(*membership);
+               auto reservation = reserve_memory(resources_.budget, storage_bytes);
+               if (!reservation && fallback_budget)
+                 reservation = reserve_memory(fallback_budget, storage_bytes);
+               on_done(std::move(reservation).map([&](SharedReservation memory) {
+                 return SharedOpen{{.files = {.group = group->id},
+                                    .membership = membership,
+                                    .path = path,
+                                    .memory = std::move(memory),
+                                    .is_control = group->write_access == WriteAccess::kControlCommands,
+                                    .open_deadline = deadline},
+                                   first_read};
+               }));
+               // A single file has no report, and `read_file` takes the results itself.
+               if (first_read && path.get_selector_count() > 0 && first_read->is_ready())
+                 render_first_read(path, first_read);
+               first_reads_.discard_read(first_read);
+               queues_.release_queue(queue);
+             });
 }
 
 // The result is then rendered while the client wakes up and prepares its buffer.

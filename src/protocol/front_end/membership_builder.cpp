@@ -138,15 +138,16 @@ void MembershipBuilder::add_members(const OpenSpan& span, std::span<const NameRu
 
 void MembershipBuilder::add_record(const OpenSpan& span, const OpenRecord& record) {
   append_runs(excluded_, record.excluded, span.node_count);
-  claims_.add_claims(span, get_claim_base(record.members), record.ranks.claims);
+  claims_->add_claims(span, get_claim_base(record.members), record.ranks.claims);
   for (const Absence& absence : record.undecided)
     add_cause(absence.names.empty() ? node_failures_ : undecided_, span, absence);
   for (const RankAbsence& absence : record.ranks.absences) absences_.emplace_back(span, absence);
-  job_names_.insert(record.job_names.begin(), record.job_names.end());
   if (!record.ranks.resolved_job_name.empty()) {
     nodes_by_resolved_job_[record.ranks.resolved_job_name].insert_range(
         span.first_node, uint64_t{span.first_node} + span.node_count);
   }
+  if (span.repeats_record) return;
+  job_names_.insert(record.job_names.begin(), record.job_names.end());
   write_access_ = std::max(write_access_, record.write_access);
   is_exclusive_ &= record.is_exclusive;
   is_contestable_ |= record.ranks.is_contestable;
@@ -164,30 +165,40 @@ void MembershipBuilder::add_record(const OpenSpan& span, const OpenRecord& recor
   }
 }
 
-uint64_t MembershipBuilder::count_nodes() const {
-  return std::transform_reduce(nodes_.begin(), nodes_.end(), uint64_t{0}, std::plus(),
-                               [](const NodeRuns& entry) { return uint64_t{entry.node_count}; });
+uint64_t MembershipBuilder::count_storage_bytes() const {
+  constexpr uint64_t kBytesPerMapEntry = 256;
+  uint64_t run_count = runs_.size() + excluded_.size();
+  uint64_t entry_count = absences_.size() + job_names_.size() + nodes_by_resolved_job_.size();
+  for (const auto& [selector_index, scopes] : scopes_) entry_count += scopes.size();
+  for (const auto& [cause, affected] : undecided_) run_count += affected.names.size();
+  return run_count * sizeof(NameRun) + entry_count * kBytesPerMapEntry + claims_->count_storage_bytes() +
+         (matches_ ? tgfs::count_storage_bytes(*matches_) : 0);
 }
 
-RangeSet MembershipBuilder::list_nodes() const {
-  RangeSet nodes;
-  for (const NodeRuns& entry : nodes_)
-    nodes.insert_range(entry.node, uint64_t{entry.node} + entry.node_count);
-  return nodes;
+Status MembershipBuilder::finish_records(const Roster& roster) {
+  return build_table(roster).map([this](Membership matches) {
+    matches.survey = build_survey(matches.table);
+    matches.is_contestable = is_contestable_;
+    matches_ = std::make_shared<const Membership>(std::move(matches));
+    nodes_ = std::vector<NodeRuns>();
+    runs_ = std::vector<NameRun>();
+    classify_absences();
+  });
 }
 
-RangeSet MembershipBuilder::find_absent_ranks(const std::string& job_name, RangeSet ranks) const {
+RangeSet MembershipBuilder::find_absent_ranks(const std::string& job_name, RangeSet ranks,
+                                              const JobHistory& history) const {
   // An alias may name another job on another node, and an ambiguity ends only with the answers of all its
   // nodes.
-  if (nodes_.empty() || nodes_by_resolved_job_.size() != 1 || !nodes_by_resolved_job_.contains(job_name) ||
-      !history_.get_ambiguous_ranks(job_name).ranks.empty())
+  if ((matches_ ? matches_->nodes.empty() : nodes_.empty()) || nodes_by_resolved_job_.size() != 1 ||
+      !nodes_by_resolved_job_.contains(job_name) || !history.get_ambiguous_ranks(job_name).ranks.empty())
     return ranks;
   if (const auto scopes = scopes_.find(0); scopes != scopes_.end()) {
     const auto scope = scopes->second.find("");
     if (scope != scopes->second.end() && scope->second.is_size_known)
       ranks.erase_range(scope->second.job_size, UINT64_MAX);
   }
-  return ranks - claims_.find_sole_ranks(job_name);
+  return ranks - claims_->find_sole_ranks(job_name);
 }
 
 void MembershipBuilder::append_node_failures(std::vector<Failure>& failures) const {
@@ -196,24 +207,20 @@ void MembershipBuilder::append_node_failures(std::vector<Failure>& failures) con
 }
 
 Result<Membership> MembershipBuilder::build_membership(const Path& path, const Roster& roster,
-                                                       OpenTargets targets) {
-  auto membership = build_table(roster);
-  if (!membership) return membership;
-  JobSurvey survey = build_survey(membership->table);
-  membership->is_contestable = is_contestable_;
-  classify_absences();
+                                                       JobHistory& history, OpenTargets targets) {
+  Result<Membership> membership = *matches_;
   auto removed_indexes = find_other_jobs(path, *membership);
   if (!removed_indexes) return forward_error(removed_indexes);
   const NameTable names = membership->table.names;
   for (const auto& [indexes, nodes, cause] :
-       claims_.find_conflicts(*membership, roster, targets.answering_nodes, history_)) {
+       claims_->find_conflicts(*membership, roster, targets.answering_nodes, history)) {
     undecided_[cause] = {names.select_runs(indexes - *removed_indexes), nodes};
     *removed_indexes |= indexes;
   }
   if (!removed_indexes->empty())
     *membership = select_indexes(*membership, RangeSet::from_range(0, names.size()) - *removed_indexes);
-  apply_earlier_job_sizes(targets.undecided.missing_nodes.count > 0 || targets.is_pruned);
-  membership->survey = std::move(survey);
+  apply_earlier_job_sizes(history, targets.undecided.missing_nodes.count > 0 || targets.is_pruned);
+  membership->survey = matches_->survey;
   const auto missing = find_missing_members(path, membership->table.names);
   if (!missing) return forward_error(missing);
   explain_missing_members(path, *missing, roster, targets.undecided);
@@ -294,7 +301,7 @@ void MembershipBuilder::classify_absences() {
     Absence named{.cause = std::move(absence.cause)};
     if (!absence.rank) {
       add_cause(unidentified_ranks_, span, std::move(named));
-    } else if (is_ambiguous || !has_literal_ranks || !claims_.has_claim(*absence.rank)) {
+    } else if (is_ambiguous || !has_literal_ranks || !claims_->has_claim(*absence.rank)) {
       append_name(named.names, absence.name);
       add_cause(is_ambiguous ? undecided_ : absent_ranks_, span, std::move(named));
     }
@@ -302,14 +309,14 @@ void MembershipBuilder::classify_absences() {
 }
 
 // A node on which all ranks have exited no longer has the job.
-void MembershipBuilder::apply_earlier_job_sizes(bool has_missing_nodes) {
+void MembershipBuilder::apply_earlier_job_sizes(JobHistory& history, bool has_missing_nodes) {
   if (run_ids_by_job_.empty()) return;
   for (auto& [selector_index, scopes] : scopes_) {
     for (auto& [prefix, scope] : scopes) {
       const auto run_ids = run_ids_by_job_.find(scope.job_name);
       if (is_job_without_size(scope) && run_ids != run_ids_by_job_.end())
         scope.job_size =
-            history_.update_size(scope.job_name, scope.job_size, run_ids->second, has_missing_nodes);
+            history.update_size(scope.job_name, scope.job_size, run_ids->second, has_missing_nodes);
     }
   }
 }

@@ -19,29 +19,27 @@ struct OpenTargets {
   bool is_pruned = false;  // `count` includes nodes that were not asked, because they have no selected rank.
 };
 
+// After `finish_records`, a copy shares all that grows with the nodes of a healthy job.
 class MembershipBuilder {
  public:
-  // `build_membership` applies and updates `history`.
-  explicit MembershipBuilder(JobHistory& history) : history_(history) {}
-
   // Adds the state of an OpenOperation. An error adds no members.
   Status add_records(std::string_view state);
-  // Call it once. Two members can have one name; see `qualify_duplicates`.
-  Result<Membership> build_membership(const Path& path, const Roster& roster, OpenTargets targets);
+  // Builds the table. Follows the last state, and precedes the calls from `build_membership` on.
+  Status finish_records(const Roster& roster);
 
   // Returns those of `ranks` for which the records so far have no sole claim in the job whose listed name is
   // `job_name`.
-  RangeSet find_absent_ranks(const std::string& job_name, RangeSet ranks) const;
+  RangeSet find_absent_ranks(const std::string& job_name, RangeSet ranks, const JobHistory& history) const;
+  uint64_t count_storage_bytes() const;
 
+  // Call it once. Applies and updates `history`. Two members can have one name; see `qualify_duplicates`.
+  Result<Membership> build_membership(const Path& path, const Roster& roster, JobHistory& history,
+                                      OpenTargets targets);
   WriteAccess get_write_access() const { return write_access_; }
   // See OpenRecord::is_exclusive.
   bool is_exclusive() const { return is_exclusive_; }
-  uint64_t count_storage_bytes() const {
-    return (runs_.size() + excluded_.size()) * sizeof(NameRun) + claims_.count_storage_bytes();
-  }
-  // Returns the number of nodes that have members.
-  uint64_t count_nodes() const;
-  RangeSet list_nodes() const;
+  // Returns the nodes that have members.
+  const RangeSet& get_nodes() const { return matches_->nodes; }
   bool has_excluded_match() const { return !excluded_.empty(); }
   // Appends the nodes that have failed, but have sent a record for their claims. Its cause has no names.
   void append_node_failures(std::vector<Failure>& failures) const;
@@ -75,7 +73,7 @@ class MembershipBuilder {
   // with that name, or ENOTUNIQ if it is an alias of each.
   Result<RangeSet> find_other_jobs(const Path& path, const Membership& membership);
   void classify_absences();
-  void apply_earlier_job_sizes(bool has_missing_nodes);
+  void apply_earlier_job_sizes(JobHistory& history, bool has_missing_nodes);
   Result<std::vector<NameRun>> find_missing_members(const Path& path, const NameTable& members) const;
   void explain_missing_members(const Path& path, const std::vector<NameRun>& missing, const Roster& roster,
                                Undecided& undecided) const;
@@ -84,11 +82,11 @@ class MembershipBuilder {
   std::vector<NameRun> list_undecided_names() const;
   bool has_scope(bool (*predicate)(const SelectorScope&)) const;
 
-  JobHistory& history_;
-  std::vector<NodeRuns> nodes_;
+  std::vector<NodeRuns> nodes_;  // These two become `matches_`.
   std::vector<NameRun> runs_;
+  std::shared_ptr<const Membership> matches_;  // Its table, nodes and survey, before any rank is removed.
   std::vector<NameRun> excluded_;
-  RankClaims claims_;
+  std::shared_ptr<RankClaims> claims_ = std::make_shared<RankClaims>();
   std::vector<std::pair<OpenSpan, RankAbsence>> absences_;
   Causes node_failures_;
   Causes undecided_;

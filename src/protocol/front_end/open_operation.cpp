@@ -1,7 +1,7 @@
 #include "protocol/front_end/open_operation.h"
 
-#include "protocol/front_end/membership_builder.h"
 #include "protocol/front_end/missing_nodes.h"
+#include "protocol/front_end/open_states.h"
 #include "protocol/front_end/pruned_exchange.h"
 #include "protocol/front_end/rank_selection.h"
 #include "protocol/front_end/selector_split.h"
@@ -14,30 +14,10 @@ struct OpenContext {
   Path path;
   std::optional<OpenMode> mode;
   RangeSet targets;
-  std::optional<MembershipBuilder> builder;  // Empty after the open, or once `memory` has refused it.
-  SharedReservation memory;
-  std::shared_ptr<MemoryBudget> fallback_budget;
-  Status memory_status;
-  uint64_t pruned_node_count = 0;  // They are not in `targets`.
-
-  Status add_records(std::string_view state) {
-    if (!builder) return {};
-    Status status = builder->add_records(state);
-    // Building the membership copies the names.
-    memory_status = memory->resize(2 * builder->count_storage_bytes());
-    if (!memory_status && fallback_budget) {
-      memory = std::make_shared<MemoryReservation>(std::exchange(fallback_budget, nullptr));
-      memory_status = memory->resize(2 * builder->count_storage_bytes());
-    }
-    if (memory_status) return status;
-    release_builder();
-    return {};
-  }
-
-  void release_builder() {
-    builder.reset();
-    memory.reset();
-  }
+  JobHistory& history;
+  std::optional<OpenStates> states;      // Empty after the open.
+  MembershipBuilder* builder = nullptr;  // That of `states`, once all have arrived.
+  uint64_t pruned_node_count = 0;        // They are not in `targets`.
 };
 
 tl::unexpected<Error> explain_empty_group(const OpenContext& context, const Undecided& undecided) {
@@ -66,12 +46,32 @@ Status decide_single_file(const OpenContext& context, const Roster& roster, Memb
   return {};
 }
 
-Result<Membership> finish_open(OpenContext& context, const Roster& roster, Coverage coverage) {
+RangeSet find_absent_ranks(OpenContext& context) {
+  const RangeSet ranks = find_selected_ranks(context.path).value();
+  const MembershipBuilder* builder = context.states->get_builder();
+  return builder != nullptr
+             ? builder->find_absent_ranks(context.path.components[1].text, ranks, context.history)
+             : ranks;
+}
+
+void update_locator(JobLocator& locator, OpenContext& context) {
+  const RangeSet& nodes = context.builder->get_nodes();
+  if (!locator.is_worth_pruning(nodes.size())) return;
+  const RangeSet absent_ranks = context.pruned_node_count > 0 ? RangeSet() : find_absent_ranks(context);
+  locator.record_absent_ranks(context.path, absent_ranks);
+  if (absent_ranks.empty()) locator.record_nodes(context.path, nodes);
+}
+
+Result<Membership> finish_open(OpenContext& context, const Roster& roster, JobLocator* locator,
+                               Coverage coverage) {
   if (coverage.violation) return tl::unexpected(*coverage.violation);
-  if (!context.memory_status) return forward_error(context.memory_status);
+  if (const Status status = context.states->finish_states(roster, coverage.failures); !status)
+    return forward_error(status);
+  context.builder = context.states->get_builder();
+  if (locator != nullptr) update_locator(*locator, context);
   context.builder->append_node_failures(coverage.failures);
   auto membership = context.builder->build_membership(
-      context.path, roster,
+      context.path, roster, context.history,
       {context.targets.size() + context.pruned_node_count, find_answering_nodes(coverage),
        find_missing_nodes(roster, context.targets, coverage), context.pruned_node_count > 0});
   if (!membership) return membership;
@@ -124,29 +124,16 @@ void start_split_open(Coordinator& coordinator, const std::shared_ptr<SelectorSp
   coordinator.start_exchange(std::move(query));
 }
 
-RangeSet find_absent_ranks(const OpenContext& context) {
-  const RangeSet ranks = find_selected_ranks(context.path).value();
-  return context.builder ? context.builder->find_absent_ranks(context.path.components[1].text, ranks) : ranks;
-}
-
-// The search for absent ranks takes as long as that for ambiguous ones, so an open of most nodes omits it.
-void update_locator(JobLocator& locator, const OpenContext& context) {
-  if (!context.builder || !locator.is_worth_pruning(context.builder->count_nodes())) return;
-  const RangeSet absent_ranks = context.pruned_node_count > 0 ? RangeSet() : find_absent_ranks(context);
-  locator.record_absent_ranks(context.path, absent_ranks);
-  if (absent_ranks.empty()) locator.record_nodes(context.path, context.builder->list_nodes());
-}
-
 }  // namespace
 
 void start_open(Coordinator& coordinator, JobHistory& history, const OpenParameters& parameters,
                 Callback<OpenedGroup> on_done) {
-  const auto& [path, mode, first_read, budget, fallback_budget, job_locator] = parameters;
+  const auto& [path, mode, first_read, budget, fallback_budget, job_locator, cache] = parameters;
   JobLocator* const locator = find_selected_ranks(path) ? job_locator : nullptr;
   const MemoryUse memory_use = mode ? choose_memory_use(path, *mode) : MemoryUse::kAny;
-  const auto context = std::make_shared<OpenContext>(
-      OpenContext{path, mode, select_targets(coordinator.get_roster(), path), MembershipBuilder(history),
-                  std::make_shared<MemoryReservation>(budget, memory_use), fallback_budget});
+  const auto context = std::make_shared<OpenContext>(OpenContext{
+      path, mode, select_targets(coordinator.get_roster(), path), history,
+      OpenStates(std::make_shared<MemoryReservation>(budget, memory_use), fallback_budget, cache)});
   const uint64_t number = coordinator.begin_operation();
   coordinator.add_group(number);
   auto report_group = [&coordinator, &history, locator, context, number,
@@ -155,11 +142,10 @@ void start_open(Coordinator& coordinator, JobHistory& history, const OpenParamet
     // matches until the close, but is no target of the group's operations.
     coordinator.end_operation(number);
     const Roster& roster = coordinator.get_roster();
-    if (locator != nullptr) update_locator(*locator, *context);
-    auto membership = finish_open(*context, roster, coverage);
+    auto membership = finish_open(*context, roster, locator, coverage);
     const WriteAccess access = membership ? context->builder->get_write_access() : WriteAccess::kNone;
     const bool is_exclusive = membership && context->builder->is_exclusive();
-    context->release_builder();
+    context->states.reset();
     coordinator.save_job_history(history.encode_jobs(roster));
     if (membership) return on_done(OpenedGroup{number, std::move(*membership), access, is_exclusive});
     coordinator.remove_group(number);
@@ -171,7 +157,11 @@ void start_open(Coordinator& coordinator, JobHistory& history, const OpenParamet
                 .targets = context->targets,
                 .deadlines = coordinator.compute_deadlines(path.options.get_open_timeout(),
                                                            path.options.skips_stragglers),
-                .on_state = [context](std::string_view state) { return context->add_records(state); },
+                .on_covered_state =
+                    [context](const RangeSet& nodes, std::string_view state) {
+                      if (context->states) context->states->add_state(nodes, state);
+                      return Status();
+                    },
                 .on_done = std::move(report_group)};
   std::get<OpenOperation>(open.body).survey_kind = path.options.survey_kind;
   std::get<OpenOperation>(open.body).memory_use = memory_use;

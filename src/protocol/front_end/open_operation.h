@@ -5,7 +5,7 @@
 #include "protocol/front_end/group_service.h"
 #include "protocol/front_end/job_history.h"
 #include "protocol/front_end/job_locator.h"
-#include "protocol/front_end/membership.h"
+#include "protocol/front_end/membership_cache.h"
 #include "protocol/overlay/coordinator.h"
 
 namespace tgfs {
@@ -25,6 +25,7 @@ struct OpenParameters {
   std::shared_ptr<MemoryBudget> budget;
   std::shared_ptr<MemoryBudget> fallback_budget;  // If set, takes what `budget` refuses.
   JobLocator* locator = nullptr;                  // If set, an open for reading may ask only some nodes.
+  MembershipCache* cache = nullptr;
 };
 
 void start_open(Coordinator& coordinator, JobHistory& history, const OpenParameters& parameters,

@@ -6,7 +6,8 @@ namespace tgfs {
 
 void RankClaims::add_claims(const OpenSpan& span, uint64_t base, std::span<const JobClaims> claims) {
   for (const JobClaims& job : claims) {
-    Runs& runs = runs_by_job_[job.job_name];
+    auto& [runs, rank_sets] = runs_by_job_[job.job_name];
+    rank_sets.reset();
     for (const ClaimRun& run : job.runs) runs.push_back({span, base, run});
     run_count_ += job.runs.size();
   }
@@ -27,7 +28,8 @@ void RankClaims::for_each_claim(const Runs& runs, const Visitor& visit) {
 bool RankClaims::has_claim(const QualifiedRank& rank) const {
   bool is_claimed = false;
   if (const auto job = runs_by_job_.find(rank.job_name); job != runs_by_job_.end())
-    for_each_claim(job->second, [&](uint32_t other, NodeId, Range) { is_claimed |= other == rank.rank; });
+    for_each_claim(job->second.runs,
+                   [&](uint32_t other, NodeId, Range) { is_claimed |= other == rank.rank; });
   return is_claimed;
 }
 
@@ -52,23 +54,23 @@ std::vector<Range> RankClaims::list_rank_ranges(const Runs& runs) {
   return ranges;
 }
 
-RangeSet RankClaims::find_duplicate_ranks(std::span<const Range> ranges) {
-  RangeSet duplicates;
+const RankClaims::RankSets& RankClaims::JobRuns::get_rank_sets() const {
+  if (rank_sets) return *rank_sets;
+  RankSets& sets = rank_sets.emplace();
   uint64_t end = 0;
-  for (const Range& range : ranges) {
-    if (range.begin < end) duplicates.insert_range(range.begin, std::min(end, range.end));
+  for (const Range& range : list_rank_ranges(runs)) {
+    if (range.begin < end) sets.duplicates.insert_range(range.begin, std::min(end, range.end));
+    sets.claimed.insert_range(range.begin, range.end);
     end = std::max(end, range.end);
   }
-  return duplicates;
+  return sets;
 }
 
 RangeSet RankClaims::find_sole_ranks(const std::string& job_name) const {
   const auto job = runs_by_job_.find(job_name);
   if (job == runs_by_job_.end()) return {};
-  const std::vector<Range> ranges = list_rank_ranges(job->second);
-  RangeSet ranks;
-  for (const Range& range : ranges) ranks.insert_range(range.begin, range.end);
-  return ranks - find_duplicate_ranks(ranges);
+  const RankSets& sets = job->second.get_rank_sets();
+  return sets.claimed - sets.duplicates;
 }
 
 // Invariant: no process stands for a rank that another one claims too, even one that `where` rejected. Two
@@ -79,14 +81,14 @@ std::vector<RankConflict> RankClaims::find_conflicts(const Membership& membershi
   RankConflict current;
   RankConflict earlier{
       .cause = {ENOTUNIQ, "ambiguous: a missing node also claimed the rank in its last answer"}};
-  for (const auto& [job_name, runs] : runs_by_job_) {
-    const RangeSet duplicates = find_duplicate_ranks(list_rank_ranges(runs));
+  for (const auto& [job_name, job] : runs_by_job_) {
+    const RangeSet& duplicates = job.get_rank_sets().duplicates;
     const AmbiguousRanks known = history.get_ambiguous_ranks(job_name);
     if (duplicates.empty() && known.ranks.empty()) continue;
     const RangeSet silent_nodes = (known.nodes & roster.get_nodes()) - answering_nodes;
     RangeSet claiming_nodes;
     RangeSet resolved_ranks;
-    for_each_claim(runs, [&](uint32_t rank, NodeId node, Range positions) {
+    for_each_claim(job.runs, [&](uint32_t rank, NodeId node, Range positions) {
       const bool is_duplicate = duplicates.contains(rank);
       if (!is_duplicate && !known.ranks.contains(rank)) return;
       if (!is_duplicate && silent_nodes.empty()) return resolved_ranks.insert(rank);

@@ -35,14 +35,25 @@ class RankClaims {
   };
   using Runs = std::vector<SpanRun>;
 
+  struct RankSets {
+    RangeSet claimed;
+    RangeSet duplicates;
+  };
+
+  struct JobRuns {
+    const RankSets& get_rank_sets() const;
+
+    Runs runs;
+    mutable std::optional<RankSets> rank_sets;  // Computed from `runs` at the first use.
+  };
+
   // Calls `visit` with the rank, the node and the indexes among the node's members of each claim.
   template <typename Visitor>
   static void for_each_claim(const Runs& runs, const Visitor& visit);
   // Returns the claimed ranks as ranges that can overlap, sorted by their start.
   static std::vector<Range> list_rank_ranges(const Runs& runs);
-  static RangeSet find_duplicate_ranks(std::span<const Range> ranges);
 
-  std::map<std::string, Runs> runs_by_job_;
+  std::map<std::string, JobRuns> runs_by_job_;
   uint64_t run_count_ = 0;
 };
 

@@ -7,6 +7,7 @@
 #include "base/common/memory_budget.h"
 #include "base/common/parallel.h"
 #include "protocol/front_end/large_reads.h"
+#include "protocol/front_end/membership_cache.h"
 #include "protocol/overlay/filter_jobs.h"
 
 namespace tgfs {
@@ -21,6 +22,7 @@ struct ReadResources {
   std::shared_ptr<MemoryBudget> budget;
   ParallelRunner run_tasks = run_serially;
   ContentCache cache{budget};
+  MembershipCache memberships{budget};
   LargeReads large_reads;
   uint64_t transit_bytes = 0;  // Requested by the batches in all fetchers' windows.
 };

@@ -1,5 +1,7 @@
 #include "protocol/overlay/open_state.h"
 
+#include <array>
+
 namespace tgfs {
 namespace {
 
@@ -77,19 +79,38 @@ Result<std::string> merge_open_states(std::span<const std::string_view> states) 
   });
 }
 
+Status add_open_state_digest(std::string_view state, Digest& sum) {
+  return catch_decode_error([&]() -> Status {
+    const char* digested_record = nullptr;
+    Digest record;
+    for_each_span(state, [&](const NodeSpan& span) {
+      if (std::exchange(digested_record, span.record.data()) != span.record.data())
+        record = compute_digest(span.record);
+      for (uint64_t offset = 0; offset < span.node_count; ++offset) {
+        const std::array<uint64_t, 4> fields{record.low, record.high,
+                                             (span.first_node + offset) << 32 | span.run_length,
+                                             span.first_number + offset * span.number_step};
+        const Digest node = compute_digest({reinterpret_cast<const char*>(fields.data()), sizeof fields});
+        sum = {sum.low + node.low, sum.high + node.high};
+      }
+    });
+    return {};
+  });
+}
+
 Status for_each_open_span(std::string_view state,
                           const std::function<void(const OpenSpan& span, OpenRecord& record)>& visit) {
   return catch_decode_error([&]() -> Status {
     OpenRecord record;
     const char* decoded_record = nullptr;
     for_each_span(state, [&](const NodeSpan& span) {
-      if (std::exchange(decoded_record, span.record.data()) != span.record.data())
-        ByteReader(span.record).read(record);
+      const bool repeats_record = std::exchange(decoded_record, span.record.data()) == span.record.data();
+      if (!repeats_record) ByteReader(span.record).read(record);
       if (!record.members.empty()) {
         record.members.front().first = span.first_number;
         record.members.front().count = span.run_length;
       }
-      visit({span.first_node, span.node_count, span.number_step}, record);
+      visit({span.first_node, span.node_count, span.number_step, repeats_record}, record);
     });
     return {};
   });

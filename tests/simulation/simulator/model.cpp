@@ -1,5 +1,7 @@
 #include "simulator/model.h"
 
+#include <numeric>
+
 #include "provider/entry/basic_entries.h"
 #include "provider/entry/composition.h"
 
@@ -128,8 +130,11 @@ Model::Model(Scheduler& scheduler, const ModelOptions& options)
       processes_by_rank_(options.rank_count),
       nodes_(options.node_count) {
   const uint32_t block_size = (options.rank_count + options.node_count - 1) / options.node_count;
+  std::vector<uint32_t> nodes(options.node_count);
+  std::iota(nodes.begin(), nodes.end(), 0);
+  if (options.is_shuffled) std::ranges::sort(nodes, {}, hash_integer);
   for (uint32_t rank = 0; rank < options.rank_count; ++rank) {
-    spawn_process(options.is_cyclic ? rank % options.node_count : rank / block_size, rank);
+    spawn_process(nodes[options.is_cyclic ? rank % options.node_count : rank / block_size], rank);
   }
 }
 

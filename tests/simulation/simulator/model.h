@@ -47,6 +47,7 @@ struct ModelOptions {
   size_t stack_bytes = 1000;
   bool should_log_reads = true;
   bool has_symbols = false;  // A stack ends with a frame that a resolver names.
+  bool is_shuffled = false;  // The nodes have their ranks in a random order of the nodes.
 };
 
 std::string get_node_name(uint32_t node);

@@ -71,12 +71,13 @@ TEST(RankClaimsTest, ExactlyTheMembersOfRanksWithOneNodeRemain) {
       std::vector<std::string> ambiguous_names;
       for (const auto& [name, rank] : open.members)
         (open.claiming_nodes.at(rank).size() == 1 ? unique_names : ambiguous_names).push_back(name);
-      MembershipBuilder builder(history);
+      MembershipBuilder builder;
       const std::vector<std::string_view> states(open.states.begin(), open.states.end());
       ASSERT_TRUE(builder.add_records(merge_open_states(states).value()));
+      ASSERT_TRUE(builder.finish_records(roster));
       const Membership membership = builder
                                         .build_membership(parse_path("views/ranks/@all").value(), roster,
-                                                          {kNodeCount, roster.get_nodes()})
+                                                          history, {kNodeCount, roster.get_nodes()})
                                         .value();
       const NameTable& names = membership.table.names;
       ASSERT_EQ(names.format_names(RangeSet::from_range(0, names.size())), fold_names(unique_names)) << seed;

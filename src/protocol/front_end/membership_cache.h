@@ -1,0 +1,43 @@
+// Reuses the member table of an earlier open whose nodes sent the same records. Every node still responds to
+// every open, so no membership is stale. See journal/membership-cache.md.
+#pragma once
+
+#include <list>
+#include <memory>
+#include <mutex>
+
+#include "base/common/digest.h"
+#include "base/common/memory_budget.h"
+#include "protocol/front_end/membership_builder.h"
+
+namespace tgfs {
+
+// Thread-safe. Takes only the free part of the budget.
+class MembershipCache final : private EvictableMemory {
+ public:
+  explicit MembershipCache(std::shared_ptr<MemoryBudget> budget);
+  MembershipCache(const MembershipCache&) = delete;
+  MembershipCache& operator=(const MembershipCache&) = delete;
+  ~MembershipCache() override;
+
+  // `key` is from `add_open_state_digest`. The builders have had `finish_records`.
+  std::optional<MembershipBuilder> find_builder(const Digest& key);
+  void add_builder(const Digest& key, const MembershipBuilder& builder);
+
+ private:
+  struct Entry {
+    Digest key;
+    MembershipBuilder builder;
+    uint64_t byte_count = 0;
+  };
+
+  void evict_older_half() override;
+  void evict_oldest_entry();  // Requires `mutex_`.
+
+  std::shared_ptr<MemoryBudget> budget_;
+  std::mutex mutex_;
+  std::list<Entry> entries_;  // The most recently used one first.
+  uint64_t byte_count_ = 0;
+};
+
+}  // namespace tgfs
