@@ -4,7 +4,9 @@
 
 #include "base/common/isolated_fork.h"
 #include "base/common/thread_pool.h"
+#include "protocol/standby/replicator.h"
 #include "provider/process/capture/user_mode_timer.h"
+#include "tgfsd/client_tunnel.h"
 #include "tgfsd/hang_detector.h"
 #include "tgfsd/mount_daemon.h"
 #include "tgfsd/runtime.h"
@@ -86,38 +88,39 @@ Status serve_clients(DaemonRuntime& runtime, FrontEnd& front_end, const SessionD
     renewal_timer->set_expiry(Clock::now() + kRecordRenewalInterval);
   });
   renewal_timer->set_expiry(Clock::now() + kRecordRenewalInterval);
+  Replicator& replicator = front_end.get_replicator();
+  ClientServer* remote_server = nullptr;
+  ClientTunnel tunnel(runtime.get_loop(), std::bind_front(&Replicator::send_client_data, &replicator),
+                      [&remote_server] { return remote_server->connect_remote_client(); });
+  replicator.set_client_handlers({std::bind_front(&ClientTunnel::handle_frame, &tunnel),
+                                  std::bind_front(&ClientTunnel::close_streams, &tunnel)});
   const auto finish_shutdown = [&] {
+    tunnel.flush_streams();
+    replicator.dismiss_standby();
     const auto removal = std::make_shared<std::packaged_task<void()>>([record] { record->remove_record(); });
     const std::future<void> completion = removal->get_future();
     get_background_threads().submit_job([removal] { (*removal)(); });
     completion.wait_for(kRecordRemovalTimeout);
     runtime.get_environment().request_exit({});
   };
-  FileSystem file_system(front_end.get_group_service(),
-                         supervision != nullptr ? std::make_shared<SharedJournal>(supervision->journal)
-                                                : std::make_shared<StateJournal>());
+  FileSystem file_system(
+      front_end.get_group_service(),
+      replicator.attach_journal(supervision != nullptr ? std::make_shared<SharedJournal>(supervision->journal)
+                                                       : std::make_shared<MemoryJournal>()));
   const auto own_listener =
       supervision == nullptr ? ClientListener::create(session.get_socket_path()) : nullptr;
   if (!own_listener) return forward_error(own_listener);
   const auto server =
       create_client_server(runtime.get_loop(), file_system, front_end,
                            supervision != nullptr ? supervision->listener : **own_listener, finish_shutdown);
+  remote_server = server.get();
   MountProcess mount;
   if (Status status = supervision == nullptr ? mount.start(options, session) : Status(); !status)
     return status;
   const DaemonIdentity& identity = runtime.get_config().identity;
   if (Status status = session.save_state(SavedState::kAddress, identity.address); !status) return status;
 
-  std::unique_ptr<Timer> heartbeat_timer = runtime.get_loop().create_timer([&] {
-    ++supervision->activity.heartbeat_count;
-    heartbeat_timer->set_expiry(Clock::now() + kHeartbeatInterval);
-  });
-  if (supervision != nullptr) {
-    heartbeat_timer->set_expiry(Clock::now());
-    supervision->activity.phase = FrontEndPhase::kServing;
-    if (!supervision->restart_cause.empty())
-      log_event("{}; this one replaces it", supervision->restart_cause);
-  }
+  const auto heartbeat = supervision != nullptr ? start_heartbeat(runtime.get_loop(), *supervision) : nullptr;
   startup.report_ready(identity.address);
   log_event("tgfs {} listens on {}", TGFS_VERSION, identity.address);
   Status status = runtime.run(front_end, [&](StopCause cause) {
@@ -125,11 +128,30 @@ Status serve_clients(DaemonRuntime& runtime, FrontEnd& front_end, const SessionD
       return runtime.get_environment().request_exit({});
     front_end.shut_down(StopPolicy::kResumeProven, [&](const auto& /*report*/) { finish_shutdown(); });
   });
-  if (supervision != nullptr) supervision->activity.phase = FrontEndPhase::kExiting;
+  if (supervision != nullptr && supervision->activity.phase == FrontEndPhase::kServing)
+    supervision->activity.phase = FrontEndPhase::kExiting;
   return status;
 }
 
+void step_down(const Supervision& supervision, const ContactReport& report) {
+  FrontEndActivity& activity = supervision.activity;
+  encode_value(report).copy(activity.successor.data(), activity.successor.size());
+  activity.phase = FrontEndPhase::kSteppingDown;
+}
+
 }  // namespace
+
+std::shared_ptr<void> start_heartbeat(EventLoop& loop, const Supervision& supervision) {
+  const auto timer = std::make_shared<std::unique_ptr<Timer>>();
+  *timer = loop.create_timer([&activity = supervision.activity, &self = *timer] {
+    ++activity.heartbeat_count;
+    self->set_expiry(Clock::now() + kHeartbeatInterval);
+  });
+  (*timer)->set_expiry(Clock::now());
+  supervision.activity.phase = FrontEndPhase::kServing;
+  if (!supervision.restart_cause.empty()) log_event("{}; this one replaces it", supervision.restart_cause);
+  return timer;
+}
 
 Status run_front_end(const DaemonOptions& options, Startup& startup, const Supervision* supervision) {
   const Result<DaemonSettings> loaded_settings = load_settings(options, startup);
@@ -143,11 +165,12 @@ Status run_front_end(const DaemonOptions& options, Startup& startup, const Super
   auto config = load_front_end_config(options, settings);
   if (!config) return forward_error(config);
   // Only `tgfs up` knows the hosts whose daemons and stopped processes a lost roster had.
-  if (supervision != nullptr && !supervision->restart_cause.empty() &&
+  if (supervision != nullptr && !supervision->restart_cause.empty() && !supervision->is_takeover &&
       !is_roster_complete(config->saved_roster))
     return make_error(ESTALE, "the saved roster is lost");
   const auto record = attach_session_record(options, settings, runtime, *config);
   if (!record) return forward_error(record);
+  if (supervision != nullptr) config->on_successor = std::bind_front(step_down, std::cref(*supervision));
   config->run_tasks = run_in_parallel;
   config->check_join = std::bind_front(check_advertised_address, runtime.get_config().identity.address);
   const auto front_end =

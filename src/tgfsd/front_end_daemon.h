@@ -1,6 +1,7 @@
 // The front end as a process: its saved state, its client socket and its mount.
 #pragma once
 
+#include "protocol/overlay/messages.h"
 #include "tgfsd/options.h"
 #include "tgfsd/process_setup.h"
 #include "tgfsd/shared_journal.h"
@@ -8,12 +9,14 @@
 
 namespace tgfs {
 
-enum class FrontEndPhase : uint8_t { kStarting, kServing, kExiting };
+// Of a front end or a standby. With the last two, the supervisor's next child has the other role.
+enum class FrontEndPhase : uint8_t { kStarting, kServing, kExiting, kSteppingDown, kTakingOver };
 
 // In memory that a front end shares with its supervisor.
 struct FrontEndActivity {
   std::atomic<FrontEndPhase> phase;
   std::atomic<uint64_t> heartbeat_count;
+  std::array<char, 256> successor;  // With kSteppingDown, it starts with an encoded ContactReport.
 };
 
 // What a supervisor gives each of its front ends.
@@ -21,8 +24,13 @@ struct Supervision {
   const ClientListener& listener;
   const JournalStorage& journal;
   FrontEndActivity& activity;
-  std::string restart_cause;  // Empty for the first one.
+  std::string restart_cause;               // Empty for the first one.
+  std::optional<ContactReport> successor;  // Of the latest front end, if that has stepped down.
+  bool is_takeover = false;                // The predecessor was a standby.
 };
+
+// Enters kServing, and shows the supervisor that `loop` runs, until the result is destroyed.
+std::shared_ptr<void> start_heartbeat(EventLoop& loop, const Supervision& supervision);
 
 // After a signal the saved state remains, so the next front end takes the session's daemons back. Without
 // `supervision`, the front end has its own socket and mount.

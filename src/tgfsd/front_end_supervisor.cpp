@@ -12,6 +12,7 @@
 #include "tgfsd/front_end_daemon.h"
 #include "tgfsd/hang_detector.h"
 #include "tgfsd/mount_daemon.h"
+#include "tgfsd/standby_daemon.h"
 
 namespace tgfs {
 namespace {
@@ -47,6 +48,11 @@ class FrontEndSupervisor {
       const Result<int> exit_status = start_front_end().map([this](pid_t pid) { return wait_for_exit(pid); });
       const FrontEndPhase phase = supervision_.activity.phase;
       if (is_stopping_ || phase == FrontEndPhase::kExiting) return {};
+      if (phase != FrontEndPhase::kStarting) supervision_.is_takeover = phase == FrontEndPhase::kTakingOver;
+      if (phase == FrontEndPhase::kTakingOver || phase == FrontEndPhase::kSteppingDown) {
+        change_role();
+        continue;
+      }
       // The first one has printed its error for the caller.
       if (phase == FrontEndPhase::kStarting && supervision_.restart_cause.empty())
         return exit_status ? make_error(ECHILD, "") : Status(forward_error(exit_status));
@@ -60,7 +66,22 @@ class FrontEndSupervisor {
     }
   }
 
+  bool was_signaled() const { return is_stopping_; }
+
  private:
+  void change_role() {
+    if (supervision_.is_takeover) {
+      supervision_.restart_cause =
+          fmt::format("the front end at {} was lost", std::exchange(options_.primary_address, {}));
+      return;
+    }
+    const auto& bytes = supervision_.activity.successor;
+    ContactReport& successor = supervision_.successor.emplace();
+    ByteReader({bytes.data(), bytes.size()}).read(successor);
+    options_.primary_address = successor.front_end_address;
+    supervision_.restart_cause = "the front end has stepped down";
+  }
+
   Result<pid_t> start_front_end() {
     supervision_.activity.phase = FrontEndPhase::kStarting;
     const Result<pid_t> pid = fork_child({.parent_death_signal = SIGKILL});
@@ -86,6 +107,7 @@ class FrontEndSupervisor {
       return make_error(ESTALE, "the session directory {} was moved or replaced", session_.get_path());
     // A successor must not bring back the nodes that `tgfs remove` took off the roster.
     if (!supervision_.restart_cause.empty()) options_.expected_nodes.clear();
+    if (!options_.primary_address.empty()) return run_standby(options_, startup_, supervision_);
     return run_front_end(options_, startup_, &supervision_);
   }
 
@@ -140,6 +162,8 @@ Status supervise_front_ends(DaemonOptions options, Startup& startup) {
   if (Status status = check_mount_point(options.mount_point, session->get_path()); !status) return status;
   if (Status status = session->mark_as_used(); !status) return status;
   session->remove_state(SavedState::kReplacement);
+  const bool is_standby = !options.primary_address.empty();
+  if (Status status = is_standby ? prepare_standby(*session, options) : Status(); !status) return status;
   std::signal(SIGCHLD, SIG_DFL);  // An inherited SIG_IGN would discard the exit statuses.
   Result<FileDescriptor> signals = open_signal_descriptor({SIGCHLD});
   if (!signals) return forward_error(signals);
@@ -155,9 +179,14 @@ Status supervise_front_ends(DaemonOptions options, Startup& startup) {
        {&options.mount_point, &options.key_file, &options.plugin_directory, &options.log_file}) {
     if (std::error_code error; !path->empty()) *path = std::filesystem::absolute(*path, error);
   }
-  return FrontEndSupervisor(options, startup, *session, std::move(*signals),
-                            {**listener, *storage, *activity})
-      .run();
+  FrontEndSupervisor supervisor(options, startup, *session, std::move(*signals),
+                                {**listener, *storage, *activity});
+  Status status = supervisor.run();
+  // A `tgfs down` on the other host does not come here. One on this host holds the lock.
+  if (is_standby && status && !supervisor.was_signaled()) {
+    if (const auto launch_lock = session->acquire_launch_lock({})) session->clear_state();
+  }
+  return status;
 }
 
 }  // namespace tgfs

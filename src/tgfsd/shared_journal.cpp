@@ -9,14 +9,6 @@ namespace {
 
 constexpr uint64_t kMinCompactedBytes = 256 << 10;
 
-struct Change {
-  JournalTable table = JournalTable::kLineage;
-  std::string key;
-  std::optional<std::string_view> value;  // Empty erases the record.
-
-  TGFS_FIELDS(table, key, value)
-};
-
 bool write_bytes(const FileDescriptor& log, std::string_view bytes, uint64_t offset) {
   return ::pwrite(log.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) == std::ssize(bytes);
 }
@@ -43,7 +35,7 @@ SharedJournal::SharedJournal(const JournalStorage& storage) : storage_(storage) 
   // A crash can truncate the last change, of which no client has been told.
   std::ignore = catch_decode_error([&] {
     for (ByteReader reader(log); reader.get_remaining_size() > 0;) {
-      Change change;
+      JournalChange change;
       reader.read(change);
       change.value ? MemoryJournal::put_record(change.table, change.key, *change.value)
                    : MemoryJournal::erase_record(change.table, change.key);
@@ -55,12 +47,12 @@ SharedJournal::SharedJournal(const JournalStorage& storage) : storage_(storage) 
 
 void SharedJournal::put_record(JournalTable table, const std::string& key, std::string_view value) {
   MemoryJournal::put_record(table, key, value);
-  append_change(encode_value(Change{table, key, value}));
+  append_change(encode_value(JournalChange{table, key, value}));
 }
 
 void SharedJournal::erase_record(JournalTable table, const std::string& key) {
   MemoryJournal::erase_record(table, key);
-  append_change(encode_value(Change{table, key}));
+  append_change(encode_value(JournalChange{table, key}));
 }
 
 void SharedJournal::clear_records() {
@@ -78,7 +70,7 @@ void SharedJournal::append_change(std::string_view change) {
 void SharedJournal::write_snapshot() {
   std::string snapshot;
   for (const auto& [table, records] : get_tables()) {
-    for (const auto& [key, value] : records) ByteWriter(snapshot).write(Change{table, key, value});
+    for (const auto& [key, value] : records) ByteWriter(snapshot).write(JournalChange{table, key, value});
   }
   const int index = *storage_.active_index == 0 ? 1 : 0;
   const FileDescriptor& log = storage_.logs.at(index);

@@ -2,14 +2,30 @@
 // groups and reports.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
+
+#include "base/common/codec.h"
 
 namespace tgfs {
 
 enum class JournalTable : uint8_t { kLineage, kHandles, kLeaseOwners, kNamedGroups, kReports };
+
+inline constexpr std::array kJournalTables{JournalTable::kLineage, JournalTable::kHandles,
+                                           JournalTable::kLeaseOwners, JournalTable::kNamedGroups,
+                                           JournalTable::kReports};
+
+struct JournalChange {
+  JournalTable table = JournalTable::kLineage;
+  std::string key;
+  std::optional<std::string_view> value;  // Empty erases the record.
+
+  TGFS_FIELDS(table, key, value)
+};
 
 // No call blocks, and a change survives a crash that follows its call. This class itself keeps nothing.
 class StateJournal {

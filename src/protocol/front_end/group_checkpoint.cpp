@@ -8,9 +8,6 @@
 namespace tgfs {
 namespace {
 
-// An idle library client restores its groups only at its next call.
-constexpr Duration kInheritanceDuration = std::chrono::hours(1);
-
 struct LineageRecord {
   uint32_t lineage_id = 0;
   uint64_t roster_id = 0;

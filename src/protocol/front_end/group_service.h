@@ -23,6 +23,10 @@ namespace tgfs {
 
 using GroupHandle = uint64_t;
 
+// A front end keeps its predecessor's groups for this long. An idle library client restores its groups only
+// at its next call.
+inline constexpr Duration kInheritanceDuration = std::chrono::hours(1);
+
 template <typename Value>
 using Callback = std::function<void(Result<Value>)>;
 
@@ -174,6 +178,8 @@ class SessionService {
   // Returns the front end, then every daemon of the roster.
   virtual std::vector<DaemonStatus> get_topology() = 0;
   virtual size_t count_daemons() = 0;
+  // Returns how many takeovers by a standby have preceded this front end.
+  virtual uint64_t get_term() = 0;
   virtual Counters get_counters() = 0;
   // Takes daemons off the roster. Refuses the whole set if a name is unknown or a daemon is up. Success
   // follows the save of the roster, unless that is slow.

@@ -45,7 +45,7 @@ void ChildDaemon::handle_join_reply(const JoinReply& reply) {
   }
   if (reply.refusal) return exit_with_error(*reply.refusal);
   if (generation_ == 0) generation_ = reply.first_generation;
-  if (has_been_admitted_) log_event("joined the front end at {} again", config_.join_address);
+  if (has_been_admitted_) log_event("joined the front end again");
   record_contact();
 }
 
@@ -54,7 +54,7 @@ void ChildDaemon::handle_parent_message(LinkId link, Message& message) {
     if (!accept_parent(link, request->incarnation) || request->targets.empty()) return;
     auto operation = decode_value<Operation>(request->operation);
     if (!operation) return reject_link(link, operation.error());
-    if (!accept_session(operation->session)) return;
+    if (!accept_session(link, operation->session)) return;
     if (std::holds_alternative<HealthCheckOperation>(operation->body) && config_.identity.role == Role::kNode)
       return send_message(environment_, link, Reply{request->attempt, {.covered = request->targets}});
     // Invariant: a request runs only while its operation is pending in the newest session state. A paused
@@ -70,7 +70,7 @@ void ChildDaemon::handle_parent_message(LinkId link, Message& message) {
     delays_[link].record_message(heartbeat->send_time, environment_.get_time());
     if (heartbeat->is_orphaned) {
       join_suppression_time_ = environment_.get_time() + config_.timing.rejoin_timeout / 2;
-    } else if (!accept_session(heartbeat->session)) {
+    } else if (!accept_session(link, heartbeat->session)) {
       heartbeat->plan.roster = plan_.roster;  // A relay passes the plan on to its children.
     } else if (heartbeat->plan.version >= plan_.version) {
       plan_ = heartbeat->plan;
@@ -84,6 +84,8 @@ void ChildDaemon::handle_parent_message(LinkId link, Message& message) {
     if (!accept_parent(link, exit->incarnation)) return;
     prepare_exit(exit);
     environment_.request_exit({});
+  } else if (std::holds_alternative<ContactQuery>(message)) {
+    send_contact_report(link);
   } else if (std::holds_alternative<Join>(message)) {
     const std::string cause = fmt::format("the address to join is that of '{}'; the front end's is {}",
                                           config_.identity.name, config_.join_address);
@@ -109,14 +111,37 @@ bool ChildDaemon::accept_parent(LinkId link, uint64_t incarnation) {
   return true;
 }
 
-bool ChildDaemon::accept_session(const SessionState& session) {
-  if (session.is_superseded_by(session_.epoch, session_.front_end_id)) return false;
-  // Invariant: a front end with an older roster than `plan_` gets no answer until a join has told it so.
-  if (session.front_end_id != session_.front_end_id && session.known_roster_version < plan_.roster.version)
+bool ChildDaemon::accept_session(LinkId link, const SessionState& session) {
+  if (session.is_superseded_by(session_.epoch, session_.front_end_id)) {
+    if (session.front_end_address != session_.front_end_address) send_contact_report(link);
     return false;
+  }
+  // Invariant: a front end with an older roster than `plan_` gets no answer until a join has told it so.
+  if (session.front_end_id != session_.front_end_id && session.known_roster_version < plan_.roster.version) {
+    if (session.front_end_address != session_.front_end_address &&
+        std::exchange(successor_address_, session.front_end_address) != session.front_end_address) {
+      close_join_link();
+      join_link_count_ = 0;
+      next_join_time_ = join_suppression_time_ = environment_.get_time();
+    }
+    return false;
+  }
   record_contact();
   if (session_.update(session)) reconcile_session();
   return true;
+}
+
+void ChildDaemon::send_contact_report(LinkId link) {
+  const Duration silence = environment_.get_time() - (parent_loss_time_ - config_.timing.rejoin_timeout);
+  send_message(environment_, link,
+               ContactReport{silence, session_.epoch, session_.front_end_address, config_.identity.address});
+}
+
+const std::string& ChildDaemon::choose_join_address() {
+  const bool is_even = join_link_count_++ % 2 == 0;
+  if (!successor_address_.empty() && is_even) return successor_address_;
+  if (!session_.standby_address.empty() && !is_even) return session_.standby_address;
+  return session_.front_end_address.empty() ? config_.join_address : session_.front_end_address;
 }
 
 void ChildDaemon::send_to_parents(const Message& message) {
@@ -175,6 +200,8 @@ void ChildDaemon::record_contact() {
   next_join_time_ = parent_loss_time_;
   join_interval_ = {};
   orphaned_time_ = {};
+  join_link_count_ = 0;
+  successor_address_.clear();
 }
 
 void ChildDaemon::try_join() {
@@ -189,7 +216,7 @@ void ChildDaemon::try_join() {
   }
   if (environment_.get_time() >= parent_loss_time_) handle_parent_loss();
   const bool is_top_level = front_end_link_ != kNoLink;
-  if ((is_top_level || is_joining_through_relay_) &&
+  if ((is_top_level || is_joining_through_relay_ || !session_.standby_address.empty()) &&
       join_link_age_ > 2 * timing.get_top_level_join_interval() && environment_.is_host_silent(join_link_))
     close_join_link();
   if (join_link_age_ > (is_joining_through_relay_ ? timing.relayed_join_timeout : 2 * timing.rejoin_timeout))
@@ -197,8 +224,8 @@ void ChildDaemon::try_join() {
   if (join_link_ == kNoLink && (is_top_level || environment_.get_time() >= join_suppression_time_)) {
     // Only the first attempt goes through the relay.
     is_joining_through_relay_ = !config_.join_relay_address.empty() && next_join_time_ == TimePoint{};
-    join_link_ =
-        environment_.open_link(is_joining_through_relay_ ? config_.join_relay_address : config_.join_address);
+    join_link_ = environment_.open_link(is_joining_through_relay_ ? config_.join_relay_address
+                                                                  : choose_join_address());
     join_link_age_ = {};
     send_join();
   }
@@ -218,8 +245,14 @@ bool ChildDaemon::should_keep_join_link() const {
 }
 
 void ChildDaemon::send_join() {
-  const Join join{config_.identity, generation_,           has_been_admitted_,
-                  session_.epoch,   session_.front_end_id, plan_};
+  const Join join{config_.identity,
+                  generation_,
+                  has_been_admitted_,
+                  session_.epoch,
+                  session_.front_end_id,
+                  plan_,
+                  {},
+                  session_.front_end_address};
   send_message(environment_, join_link_,
                is_joining_through_relay_ ? Message(JoinBatch{{join}, should_keep_join_link()}) : join);
 }

@@ -52,7 +52,10 @@ class ChildDaemon : public StateMachine {
   // Returns whether the message is for this incarnation; closes the link if not.
   bool accept_parent(LinkId link, uint64_t incarnation);
   // Returns false for the state of an earlier front end, which does not count as contact.
-  bool accept_session(const SessionState& session);
+  bool accept_session(LinkId link, const SessionState& session);
+  void send_contact_report(LinkId link);
+  // Alternates between the front end and its standby.
+  const std::string& choose_join_address();
   // Deducts the time that the request and its reply spend on the way.
   void reduce_budget(LinkId link, Request& request);
   void record_contact();
@@ -80,6 +83,9 @@ class ChildDaemon : public StateMachine {
   uint64_t replaced_incarnation_ = 0;
   bool has_been_admitted_ = false;
   PlanSummary plan_;
+  uint32_t join_link_count_ = 0;  // Since the last contact.
+  std::string
+      successor_address_;  // Of a standby that has taken over with an older roster, until it is joined.
   std::string join_failure_ = "no answer";
   DaemonConfig config_;
 };

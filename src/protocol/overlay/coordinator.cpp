@@ -79,6 +79,10 @@ void Coordinator::handle_message(LinkId link, std::string_view bytes) {
     handle_joins(link, {&std::get<Join>(*message), 1}, /*is_batch=*/false);
   } else if (message && std::holds_alternative<JoinBatch>(*message)) {
     handle_joins(link, std::get<JoinBatch>(*message).joins, /*is_batch=*/true);
+  } else if (message && std::holds_alternative<StandbyFrame>(*message) && on_standby_frame_) {
+    on_standby_frame_(link, std::get<StandbyFrame>(*message).bytes);
+  } else if (message && std::holds_alternative<ContactReport>(*message)) {
+    detect_successor(std::get<ContactReport>(*message));
   } else if (!message || !router_.handle_message(link, *message)) {
     environment_.close_link(link);
     router_.handle_link_closed(link, {EPROTO, "malformed or unexpected message"});
@@ -240,9 +244,43 @@ void Coordinator::update_wakeup() {
   environment_.set_wakeup(results_.empty() ? std::min(next_timer, router_.get_wakeup()) : get_time());
 }
 
+void Coordinator::set_standby_handler(StandbyHandler on_frame, RosterSaver::Mirror mirror) {
+  on_standby_frame_ = std::move(on_frame);
+  saver_.set_mirror(std::move(mirror));
+}
+
+void Coordinator::set_successor_handler(std::string own_address, SuccessorHandler on_successor) {
+  own_address_ = std::move(own_address);
+  on_successor_ = std::move(on_successor);
+  if (get_term(session_.epoch) > 0) session_.front_end_address = own_address_;
+}
+
+void Coordinator::set_standby_address(const std::string& address) {
+  if (std::exchange(session_.standby_address, address) != address) ++session_.version;
+}
+
+void Coordinator::save_roster_snapshot() {
+  roster_.request_snapshot();
+  saver_.start_save();
+}
+
+// Invariant: a front end never raises its epoch above that of another host's. Its waiting writes would then
+// follow those of its successor.
+bool Coordinator::detect_successor(const ContactReport& report) {
+  if (report.epoch <= session_.epoch || report.front_end_address.empty() ||
+      report.front_end_address == own_address_)
+    return false;
+  if (on_successor_) std::exchange(on_successor_, nullptr)(report);
+  return true;
+}
+
 // Invariant: a daemon is saved before it enters the roster, so the next front end knows every daemon that a
 // reply or a plan has confirmed.
 void Coordinator::handle_joins(LinkId link, std::span<Join> joins, bool is_batch) {
+  for (const Join& join : joins) {
+    if (detect_successor({{}, join.epoch, join.front_end_address, join.identity.address}))
+      return environment_.close_link(link);
+  }
   RosterSaver::Joins decided;
   for (Join& join : joins) {
     if (join.front_end_id == session_.front_end_id) join.plan = {};  // It has nothing that the roster lacks.
@@ -314,6 +352,7 @@ JoinReply Coordinator::admit_daemon(const Join& join) {
   // of the session directory, the daemon would otherwise answer heartbeats but drop every request as stale.
   if (session_.is_superseded_by(join.epoch, join.front_end_id)) {
     session_.epoch = join.epoch + kEpochMargin;
+    if (get_term(session_.epoch) > 0) session_.front_end_address = own_address_;
     roster_.set_epoch(session_.epoch);
     schedule_plan();  // A relay ignores a plan of a lower epoch than its last.
   }
@@ -381,7 +420,9 @@ void Coordinator::send_exit(StopPolicy stop_policy) {
   router_.get_peers().send_exit(stop_policy);
 }
 
-void Coordinator::set_restart_operation_number(uint64_t number) { restart_operation_number_ = number; }
+void Coordinator::set_restart_operation_number(uint64_t number) {
+  restart_operation_number_ = number + (get_term(session_.epoch) << kTermShift);
+}
 
 // Invariant: each change of `session_` increases its version, so daemons agree on the newest state in
 // whatever order its copies arrive.

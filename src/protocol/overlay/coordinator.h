@@ -68,6 +68,8 @@ class Coordinator final : public StateMachine {
   using RosterWriter = RosterSaver::Writer;
   using QueryHandler = std::function<void(LinkId link, QueryRequest& request)>;
   using NoticeHandler = std::function<void(const EventNotice& notice)>;
+  using StandbyHandler = std::function<void(LinkId link, std::string_view bytes)>;
+  using SuccessorHandler = std::function<void(const ContactReport& report)>;
   using JoinCheck = std::function<Status(const DaemonIdentity& identity)>;
 
   Coordinator(Environment& environment, const Timing& timing, uint64_t epoch, uint32_t fan_out, Roster roster,
@@ -104,6 +106,13 @@ class Coordinator final : public StateMachine {
   std::optional<ExchangeProgress> find_exchange(GatherId id) const;
   void set_query_handler(QueryHandler on_query) { on_query_ = std::move(on_query); }
   void set_notice_handler(NoticeHandler on_notice) { on_notice_ = std::move(on_notice); }
+  void set_standby_handler(StandbyHandler on_frame, RosterSaver::Mirror mirror);
+  // `on_successor` runs when a daemon serves a later term at another address than `own_address`. Precedes the
+  // first event.
+  void set_successor_handler(std::string own_address, SuccessorHandler on_successor);
+  // Tells the daemons where to join if this front end is lost.
+  void set_standby_address(const std::string& address);
+  void save_roster_snapshot();
   TimerId start_timer(TimePoint time, std::function<void()> on_expiry);
   void cancel_timer(TimerId id) { timers_.erase(id); }
 
@@ -116,6 +125,7 @@ class Coordinator final : public StateMachine {
   const Timing& get_timing() const { return timing_; }
   uint32_t get_fan_out() const { return fan_out_; }
   const Roster& get_roster() const { return roster_; }
+  const Route& get_route() const { return *route_; }
   // Saves `history` with the roster, if it has changed.
   void save_job_history(std::string history);
   const SessionState& get_session() const { return session_; }
@@ -140,6 +150,8 @@ class Coordinator final : public StateMachine {
     RangeSet declined;
   };
 
+  // Returns whether `report` names a successor.
+  bool detect_successor(const ContactReport& report);
   Status check_daemon(const DaemonIdentity& identity) const;
   JoinReply admit_daemon(const Join& join);
   void handle_joins(LinkId link, std::span<Join> joins, bool is_batch);
@@ -170,6 +182,9 @@ class Coordinator final : public StateMachine {
   JoinCheck check_join_;
   QueryHandler on_query_;
   NoticeHandler on_notice_;
+  StandbyHandler on_standby_frame_;
+  SuccessorHandler on_successor_;
+  std::string own_address_;
   SessionState session_;
   Router router_;
   FailureDetector detector_;

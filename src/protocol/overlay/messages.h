@@ -50,7 +50,10 @@ struct Join {
   PlanSummary plan;                 // The newest that the daemon has seen.
   std::vector<LinkId> return_path;  // Each relay on the way appends the link on which it received the join.
 
-  TGFS_FIELDS(identity, generation, has_been_admitted, epoch, front_end_id, plan, return_path)
+  std::string front_end_address;  // As in the SessionState of `epoch`.
+
+  TGFS_FIELDS(identity, generation, has_been_admitted, epoch, front_end_id, plan, return_path,
+              front_end_address)
 };
 
 struct JoinReply {
@@ -167,8 +170,29 @@ struct Exit {
   TGFS_FIELDS(incarnation, stop_policy)
 };
 
-using Message = std::variant<Request, Reply, Heartbeat, HealthReport, Join, JoinReply, Exit, QueryRequest,
-                             QueryReply, JoinBatch, JoinReplyBatch, EventNotice>;
+// A standby to a relay or node server, which answers with a ContactReport.
+struct ContactQuery {};
+
+// Also the answer to a front end whose standby has taken over.
+struct ContactReport {
+  Duration silence{};  // Since the sender's last contact with the session.
+  uint64_t epoch = 0;
+  std::string front_end_address;  // As in the SessionState of `epoch`.
+  std::string sender_address;
+
+  TGFS_FIELDS(silence, epoch, front_end_address, sender_address)
+};
+
+// Between a front end and its standby. See protocol/standby/replication.h.
+struct StandbyFrame {
+  std::string_view bytes;
+
+  TGFS_FIELDS(bytes)
+};
+
+using Message =
+    std::variant<Request, Reply, Heartbeat, HealthReport, Join, JoinReply, Exit, QueryRequest, QueryReply,
+                 JoinBatch, JoinReplyBatch, EventNotice, ContactQuery, ContactReport, StandbyFrame>;
 
 void send_message(Environment& environment, LinkId link, const Message& message);
 

@@ -28,6 +28,11 @@ inline constexpr uint64_t kUnorderedOperationNumber = UINT64_MAX;
 // Orders the saved states of a roster: the epoch of the change, then a counter.
 using RosterVersion = std::pair<uint64_t, uint64_t>;
 
+// The upper bits of an epoch are its term, which only a standby's takeover raises. The operation numbers of a
+// term are offset likewise, by 51 days, so they increase even if the hosts' clocks differ.
+inline constexpr int kTermShift = 42;
+constexpr uint64_t get_term(uint64_t epoch) { return epoch >> kTermShift; }
+
 // Travels with every operation and heartbeat; a daemon keeps the newest that it has seen. A node runs only an
 // operation that is pending in that state, so nothing takes effect after a later operation has reached the
 // node.
@@ -42,6 +47,8 @@ struct SessionState {
   // Raised to discard the cached answers about files. Operations with lower numbers began before that.
   uint64_t answer_generation = 0;
   RosterVersion known_roster_version;  // The newest of earlier front ends that this one knows of.
+  std::string front_end_address;       // Empty in term 0, where a daemon joins at its own `join_address`.
+  std::string standby_address;         // Of the latest standby, if any.
 
   bool is_superseded_by(uint64_t seen_epoch, uint32_t seen_front_end_id) const {
     return epoch < seen_epoch || (epoch == seen_epoch && front_end_id != seen_front_end_id);
@@ -58,7 +65,7 @@ struct SessionState {
   }
 
   TGFS_FIELDS(epoch, front_end_id, lineage_id, version, open_groups, pending_operations, answer_generation,
-              known_roster_version)
+              known_roster_version, front_end_address, standby_address)
 };
 
 // State: std::vector<ListingEntry>. Without `is_listing`, the entries describe the matches and have no names.

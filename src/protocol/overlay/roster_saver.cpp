@@ -29,16 +29,19 @@ void RosterSaver::start_save() {
       Save{roster_.take_update(admissions), std::move(batch), std::exchange(queued_callbacks_, {})});
   if (!save->update && save->joins.joins.empty() && save->callbacks.empty()) return;
   is_saving_ = true;
+  const auto finish_save = [this, save] {
+    is_saving_ = false;
+    if (save->update) record_result(*save->update, save->status);
+    on_saved_(save->status, save->joins);
+    for (const auto& on_done : save->callbacks) on_done();
+    if (save->status || !queue_.joins.empty() || !queued_callbacks_.empty()) start_save();
+  };
   environment_.run_blocking(
       [save, write_update = write_update_] {
         if (save->update && write_update) save->status = write_update(*save->update);
       },
-      [this, save] {
-        is_saving_ = false;
-        if (save->update) record_result(*save->update, save->status);
-        on_saved_(save->status, save->joins);
-        for (const auto& on_done : save->callbacks) on_done();
-        if (save->status || !queue_.joins.empty() || !queued_callbacks_.empty()) start_save();
+      [this, save, finish_save] {
+        mirror_ && save->update && save->status ? mirror_(*save->update, finish_save) : finish_save();
       });
 }
 

@@ -28,12 +28,16 @@ class RosterSaver {
   // save.
   using Handler = std::function<void(const Status& status, const Joins& joins)>;
 
+  // Gets each saved update, and calls `on_done` when its joins may be admitted.
+  using Mirror = std::function<void(const RosterUpdate& update, std::function<void()> on_done)>;
+
   RosterSaver(Environment& environment, Roster& roster, Writer write_update, Handler on_saved)
       : environment_(environment),
         roster_(roster),
         write_update_(std::move(write_update)),
         on_saved_(std::move(on_saved)) {}
 
+  void set_mirror(Mirror mirror) { mirror_ = std::move(mirror); }
   void enqueue_join(Join join, std::pair<LinkId, bool> sender) { queue_.add_join(std::move(join), sender); }
   // Saves the roster's changes and the queued joins. If a save is running, that follows its end.
   void start_save();
@@ -49,6 +53,7 @@ class RosterSaver {
   Roster& roster_;
   Writer write_update_;
   Handler on_saved_;
+  Mirror mirror_;
   Joins queue_;
   std::vector<std::function<void()>> queued_callbacks_;
   bool is_saving_ = false;

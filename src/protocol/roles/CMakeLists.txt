@@ -1,1 +1,1 @@
-tgfs_add_module(roles tgfs_front_end tgfs_node_server)
+tgfs_add_module(roles tgfs_front_end tgfs_node_server tgfs_standby)

@@ -5,6 +5,7 @@
 #include "protocol/front_end/group_manager.h"
 #include "protocol/front_end/query_broker.h"
 #include "protocol/roles/roles.h"
+#include "protocol/standby/replicator.h"
 
 namespace tgfs {
 namespace {
@@ -19,10 +20,18 @@ class FrontEndMachine final : public FrontEnd {
         coordinator_(environment, config.timing, front_end_config.epoch, front_end_config.fan_out,
                      std::move(roster), std::move(front_end_config.save_roster),
                      std::move(front_end_config.check_join)),
+        replicator_(environment, coordinator_, identity_.address),
         groups_(environment, coordinator_, std::move(config.plugins), config.budget,
                 front_end_config.run_tasks, front_end_config.load_limits),
         queries_(environment, coordinator_, config.budget) {
     coordinator_.set_restart_operation_number(front_end_config.start_time_us);
+    coordinator_.set_successor_handler(
+        identity_.address,
+        [&environment, on_successor = std::move(front_end_config.on_successor)](const ContactReport& report) {
+          if (on_successor) on_successor(report);
+          environment.request_exit(
+              make_error(ESTALE, "the standby at {} has taken over the session", report.front_end_address));
+        });
     coordinator_.set_query_handler(std::bind_front(&QueryBroker::handle_request, &queries_));
   }
 
@@ -30,6 +39,7 @@ class FrontEndMachine final : public FrontEnd {
     coordinator_.handle_message(link, message);
   }
   void handle_link_closed(LinkId link, const Error& error) override {
+    replicator_.handle_link_closed(link);
     coordinator_.handle_link_closed(link, error);
   }
   void advance_time() override {
@@ -37,6 +47,8 @@ class FrontEndMachine final : public FrontEnd {
     groups_.stop_idle_plugins();
   }
   GroupService& get_group_service() override { return groups_; }
+  Replicator& get_replicator() override { return replicator_; }
+  uint64_t get_term() override { return tgfs::get_term(coordinator_.get_session().epoch); }
   void remove_daemons(const NameSet& names, Callback<void> on_done) override {
     coordinator_.remove_daemons(names, std::move(on_done));
   }
@@ -66,6 +78,8 @@ class FrontEndMachine final : public FrontEnd {
         counters.emplace_back(get_health_counter_name(role, health),
                               coordinator_.get_roster().count_daemons(role, health));
     }
+    counters.emplace_back("standbys", replicator_.has_standby() ? 1 : 0);
+    counters.emplace_back("takeovers", get_term());
     std::ranges::move(coordinator_.get_counters(), std::back_inserter(counters));
     std::ranges::move(groups_.get_counters(), std::back_inserter(counters));
     std::ranges::move(queries_.get_counters(), std::back_inserter(counters));
@@ -102,6 +116,7 @@ class FrontEndMachine final : public FrontEnd {
  private:
   DaemonIdentity identity_;
   Coordinator coordinator_;
+  Replicator replicator_;
   GroupManager groups_;
   QueryBroker queries_;
 };

@@ -21,6 +21,8 @@
 
 namespace tgfs {
 
+class Replicator;
+
 struct NodeConfig {
   EntryPointer root;  // As ProcessProvider::end_stops. Optional.
   std::function<Result<std::vector<std::string>>(StopPolicy)> end_stops;
@@ -42,11 +44,14 @@ struct FrontEndConfig {
   std::function<Status(const DaemonIdentity&)> check_join;        // Optional. An error refuses the daemon.
   ParallelRunner run_tasks = run_serially;                        // For large results.
   LoadLimits load_limits;
+  // Optional. Runs when a daemon reports that a standby has taken over. The front end then exits with ESTALE.
+  std::function<void(const ContactReport& report)> on_successor;
 };
 
 class FrontEnd : public StateMachine, public SessionService {
  public:
   virtual GroupService& get_group_service() = 0;
+  virtual Replicator& get_replicator() = 0;
 };
 
 // `environment` outlives the state machine.

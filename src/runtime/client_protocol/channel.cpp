@@ -47,7 +47,7 @@ void Channel::set_observers(std::function<void()> on_closing, std::function<void
 void Channel::send_hello() {
   hello_id_ = ++last_id_;
   const RequestHeader header{.call = hello_id_, .start_time = Clock::now(), .timeout = kNoTimeout};
-  const Request hello = HelloRequest{get_clock_id(), lineage_id_, is_mount_};
+  const Request hello = HelloRequest{get_clock_id(), lineage_id_, is_mount_, term_};
   output_.push_back({std::make_shared<const std::string>(encode_frame(header, hello))});
 }
 
@@ -245,7 +245,8 @@ void Channel::deliver_response() {
   if (id == kNoCall || id == hello_id_) {
     const auto reply = decode_value<ReplyBody<HelloRequest::Reply>>(input.body);
     if (!reply || reply->index() == 0) return close(reply ? std::get<Error>(*reply) : reply.error());
-    lineage_id_ = std::get<1>(*reply);
+    lineage_id_ = std::get<1>(*reply).lineage_id;
+    term_ = std::get<1>(*reply).term;
   } else if (id == kBarrierCall) {
     on_barrier_();
     post_request(decode_value<BarrierRequest>(input.body).value_or(BarrierRequest{}));

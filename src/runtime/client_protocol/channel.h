@@ -124,6 +124,7 @@ class Channel {
   Connector reconnect_;
   bool is_mount_;
   std::optional<uint32_t> lineage_id_;
+  uint64_t term_ = 0;
   std::optional<Error> close_cause_;
   std::function<void()> on_closing_ = [] {};
   std::function<void()> on_change_ = [] {};

@@ -27,9 +27,14 @@ struct HelloRequest {
   // Of the client's previous connection. A front end of another lineage refuses it: see GroupService.
   std::optional<uint32_t> lineage_id;
   bool is_mount = false;
-  TGFS_FIELDS(clock_id, lineage_id, is_mount)
+  uint64_t term = 0;  // Of the previous connection too: see SessionService.
+  TGFS_FIELDS(clock_id, lineage_id, is_mount, term)
 
-  using Reply = uint32_t;  // The lineage's ID.
+  struct Reply {
+    uint32_t lineage_id = 0;
+    uint64_t term = 0;
+    TGFS_FIELDS(lineage_id, term)
+  };
 };
 
 struct StatRequest {

@@ -44,6 +44,11 @@ Result<ucred> get_peer_credentials(int descriptor) {
   return credentials;
 }
 
+bool is_trusted_peer(int descriptor) {
+  const Result<ucred> peer = get_peer_credentials(descriptor);
+  return peer && (peer->uid == ::geteuid() || peer->uid == 0);
+}
+
 const std::string& get_clock_id() {
   std::error_code error;
   static const std::string id = read_file("/proc/sys/kernel/random/boot_id").value_or("") +

@@ -14,6 +14,8 @@ Result<FileDescriptor> listen_on_socket(const std::string& path);
 Result<FileDescriptor> connect_to_socket(const std::string& path);
 
 Result<ucred> get_peer_credentials(int descriptor);
+// Returns whether the peer has this process's user, or is root.
+bool is_trusted_peer(int descriptor);
 // Returns a text that is equal in the processes of one boot and time namespace.
 const std::string& get_clock_id();
 

@@ -195,9 +195,17 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::He
   if (is_mount_) context_.mounts.insert(this);
   stream_.configure_client(request.clock_id == protocol::get_clock_id(), is_mount_);
   const uint32_t lineage_id = context_.file_system.get_lineage_id();
-  if (is_mount_ || request.lineage_id.value_or(lineage_id) == lineage_id) return send_reply(call, lineage_id);
+  const bool is_same_lineage = request.lineage_id.value_or(lineage_id) == lineage_id;
+  // Invariant: a client never returns to a front end of an earlier term, whose writes could overtake the
+  // client's earlier ones.
+  const bool is_superseded = is_same_lineage && request.term > context_.session.get_term();
+  if ((is_mount_ || is_same_lineage) && !is_superseded)
+    return send_reply(call, protocol::HelloRequest::Reply{lineage_id, context_.session.get_term()});
   stream_.ignore_requests();
-  send_status(call, make_error(ENOTCONN, "the session was started again, without this connection's groups"));
+  send_status(call,
+              make_error(ENOTCONN, "{}",
+                         is_superseded ? "the standby of this front end has taken over the session"
+                                       : "the session was started again, without this connection's groups"));
 }
 
 void ClientConnection::extend_waiting_call(const ClientCall& call, std::string_view path) {
@@ -238,6 +246,7 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::Op
   if (const std::optional<protocol::MountCaller>& program = request.caller)
     caller = {program->lookup_duration, program->pid, program->open_file_count,
               program->will_apply_open_flags};
+  if (is_remote_) caller.pid = client_pid_;
   caller.lookup_duration += call.get_wait_duration();
   add_file(request.new_file, request.path, flags);
   const auto reply = [this, call, flags, is_writable, id = request.new_file](const OpenFilePointer& file) {
@@ -277,8 +286,9 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::Re
   deduct_wait(call, *file);
   const auto respond = [this, call, file, request](const ChunkedContent& content) {
     const protocol::ReadRequest::Reply reply{file->is_complete(), file->get_read_failure()};
-    const std::optional<size_t> slot =
-        request.accepts_shared_payload ? arena_.store_content(content, request.offset == 0) : std::nullopt;
+    const std::optional<size_t> slot = request.accepts_shared_payload && !is_remote_
+                                           ? arena_.store_content(content, request.offset == 0)
+                                           : std::nullopt;
     if (!slot) return send_reply(call, reply, content);
     const protocol::ResponseHeader header{.call = call.id,
                                           .shared_size = static_cast<uint32_t>(content.size()),
@@ -365,7 +375,7 @@ void ClientConnection::handle_request(const ClientCall& call,
   Status status;
   do {
     path = fmt::format("groups/temporary-{}", ++context_.temporary_group_count);
-    status = context_.file_system.make_directory(path, client_pid_);
+    status = context_.file_system.make_directory(path, is_remote_ ? kRemoteClientPid : client_pid_);
   } while (!status && status.error().code == EEXIST);
   if (!status) return send_status(call, status);
   temporary_groups_.insert(path);

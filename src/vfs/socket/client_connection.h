@@ -13,12 +13,17 @@ namespace tgfs {
 
 class ClientConnection;
 
+// The owner of a temporary group whose client is on another host.
+inline constexpr pid_t kRemoteClientPid = -1;
+
 struct ServerContext {
   EventLoop& loop;
   FileSystem& file_system;
   SessionService& session;
   std::function<void()> on_shut_down;
-  uint64_t temporary_group_count = 0;
+  // A client of an earlier front end may still use the name of a group that is lost.
+  uint64_t temporary_group_count =
+      std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
   std::set<ClientConnection*> mounts;
   // The temporary groups of earlier front ends that no connection has claimed, each with its client's PID.
   std::map<std::string, pid_t> unclaimed_groups = file_system.list_temporary_groups();
@@ -103,6 +108,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   pid_t client_pid_;
   // Of the latest file. A client may become a daemon after it has connected.
   pid_t opener_pid_ = client_pid_;
+  const bool is_remote_ = client_pid_ == ::getpid();  // See ClientServer::connect_remote_client.
   bool is_mount_ = false;
   FrameStream stream_;
   PayloadArena arena_;

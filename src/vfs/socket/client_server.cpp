@@ -2,6 +2,7 @@
 
 #include <filesystem>
 
+#include "base/common/child_process.h"
 #include "base/common/process_state.h"
 #include "runtime/client_protocol/frame.h"
 #include "runtime/client_protocol/unix_socket.h"
@@ -35,11 +36,21 @@ class SocketServer final : public ClientServer {
     owner_check_timer_->set_expiry(Clock::now() + kOwnerCheckInterval);
   }
 
+  FileDescriptor connect_remote_client() override {
+    Result<DescriptorPair> sockets = create_socket_pair(SOCK_STREAM | SOCK_NONBLOCK);
+    if (!sockets) return {};
+    add_connection(std::move(sockets->first));
+    return std::move(sockets->second);
+  }
+
  private:
   // An idle client claims its temporary groups only at its next call.
   void remove_abandoned_groups() {
     std::erase_if(context_.unclaimed_groups, [this](const auto& group) {
-      if (!has_process_exited(group.second)) return false;
+      // After a takeover, a PID may be one of the other host.
+      const bool is_remote = group.second == kRemoteClientPid || context_.session.get_term() > 0;
+      if (is_remote ? Clock::now() < start_time_ + kInheritanceDuration : !has_process_exited(group.second))
+        return false;
       std::ignore = context_.file_system.remove_directory(group.first);
       return true;
     });
@@ -67,9 +78,11 @@ class SocketServer final : public ClientServer {
       watch_->set_interest(false, false);
       return retry_timer_->set_expiry(Clock::now() + kAcceptRetryInterval);
     }
+    if (client_protocol::is_trusted_peer(socket.get())) add_connection(std::move(socket));
+  }
+
+  void add_connection(FileDescriptor socket) {
     const int descriptor = socket.get();
-    const Result<ucred> peer = client_protocol::get_peer_credentials(descriptor);
-    if (!peer || (peer->uid != ::geteuid() && peer->uid != 0)) return;
     auto memory = reserve_memory(context_.file_system.get_budget(), kConnectionBytes);
     if (!memory) return refuse_connection(descriptor, memory.error());
     connections_[descriptor] = attach_reservation(
@@ -79,6 +92,7 @@ class SocketServer final : public ClientServer {
   }
 
   ServerContext context_;
+  const TimePoint start_time_ = Clock::now();
   int listener_;
   FileDescriptor spare_descriptor_;  // Closed in order to refuse a connection with its cause.
   std::unique_ptr<DescriptorWatch> watch_;

@@ -34,6 +34,9 @@ class ClientListener {
 class ClientServer {
  public:
   virtual ~ClientServer() = default;
+
+  // Returns the client's end of a new connection, for a client on another host. Empty on failure.
+  virtual FileDescriptor connect_remote_client() = 0;
 };
 
 // `on_shut_down` runs after SessionService::shut_down has finished for a client; it should end the event

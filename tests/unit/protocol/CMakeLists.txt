@@ -1,6 +1,6 @@
 tgfs_add_subdirectories(.)
 
-set(protocol_libraries overlay node_server front_end roles)
+set(protocol_libraries overlay node_server front_end standby roles)
 set(other_libraries filter entry selectors sets common)
 list(TRANSFORM protocol_libraries REPLACE ".+" "$<TARGET_FILE:tgfs_\\0>")
 list(TRANSFORM other_libraries REPLACE ".+" "$<TARGET_FILE:tgfs_\\0>")

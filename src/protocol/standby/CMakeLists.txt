@@ -1,0 +1,1 @@
+tgfs_add_module(standby tgfs_overlay)

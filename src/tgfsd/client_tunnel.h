@@ -1,0 +1,52 @@
+// Carries the connections of the clients on a standby's host to the primary, over the link between the two.
+// Both sides have one.
+#pragma once
+
+#include <map>
+
+#include "base/common/file_descriptor.h"
+#include "runtime/transport/event_loop.h"
+
+namespace tgfs {
+
+class ClientTunnel {
+ public:
+  using Sender = std::function<void(std::string_view frame)>;
+  // Returns the primary's end of a new connection to its client server.
+  using Connector = std::function<FileDescriptor()>;
+
+  // Only the primary's side has `connect`.
+  ClientTunnel(EventLoop& loop, Sender send_frame, Connector connect = {})
+      : loop_(loop), send_frame_(std::move(send_frame)), connect_(std::move(connect)) {}
+
+  // For the standby's side. `socket` is non-blocking.
+  void add_client(FileDescriptor socket);
+  void handle_frame(std::string_view bytes);
+  // Sends what the sockets have now, before an exit.
+  void flush_streams();
+  // The link has ended. Each client connects again, and restores its files.
+  void close_streams() { streams_.clear(); }
+
+ private:
+  struct Stream {
+    FileDescriptor socket;
+    std::unique_ptr<DescriptorWatch> watch;
+    std::string output;
+    uint64_t unacknowledged_size = 0;  // Of the bytes sent to the other side.
+    uint64_t consumed_size = 0;        // Of its bytes, since the last acknowledgment.
+    bool has_peer_closed = false;
+  };
+
+  void add_stream(uint64_t id, FileDescriptor socket);
+  // Both may erase the stream.
+  void read_socket(uint64_t id);
+  void write_socket(uint64_t id);
+
+  EventLoop& loop_;
+  Sender send_frame_;
+  Connector connect_;
+  std::map<uint64_t, Stream> streams_;
+  uint64_t last_id_ = 0;
+};
+
+}  // namespace tgfs
