@@ -25,20 +25,26 @@ Connector::Attempt Connector::start_attempt(FileDescriptor socket) {
       [this](Result<TlsStream> stream) { std::exchange(on_done_, nullptr)(std::move(stream)); })};
 }
 
-void Connector::retry_if_stalled(bool is_network_lossy, TimePoint now) {
+bool Connector::retry_if_stalled(bool is_network_lossy, TimePoint now) {
   is_network_lossy &= retry_count_ < kMaxSpeculativeRetryCount;
   if (!is_stalled(first_, is_network_lossy, now)) {
     if (latest_.handshake && !get_tcp_status(latest_.handshake->get_descriptor()).is_established)
       latest_ = {};
-    return;
+    return false;
   }
-  if (now < retry_time_ || (latest_.handshake && !is_stalled(latest_, is_network_lossy, now))) return;
+  if (now < retry_time_ || (latest_.handshake && !is_stalled(latest_, is_network_lossy, now))) return false;
   ++retry_count_;
   retry_time_ = now + (now - start_time_) / 2;
   latest_ = {};
   // A lack of descriptors leaves the first connection.
   if (auto socket = start_connection(destination_, config_.source))
     latest_ = start_attempt(std::move(*socket));
+  return latest_.handshake != nullptr;
+}
+
+void Connector::close_spare_connection() {
+  if (get_descriptor() != first_.handshake->get_descriptor()) first_ = std::move(latest_);
+  latest_ = {};
 }
 
 bool Connector::is_stalled(Attempt& attempt, bool is_network_lossy, TimePoint now) {

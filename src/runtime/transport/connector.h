@@ -26,7 +26,11 @@ class Connector {
 
   // Starts another connection if each one seems to have lost a packet. A host that has acknowledged the TLS
   // hello may have a busy daemon, so that counts only with `is_network_lossy`.
-  void retry_if_stalled(bool is_network_lossy, TimePoint now);
+  // Returns whether it has started one.
+  bool retry_if_stalled(bool is_network_lossy, TimePoint now);
+  // Keeps only the connection of `get_descriptor`.
+  void close_spare_connection();
+  const SocketAddress& get_destination() const { return destination_; }
   // Returns the socket of a connection that the host has accepted, or else of the first one.
   int get_descriptor() const;
   // As in Environment.

@@ -35,9 +35,9 @@ class LossRepair {
   void end_wait(LinkId id);
   void record_output(const Link& link);
   void record_partial_message(LinkId id);
+  Duration estimate_round_trip_time(const Link& link) const;
 
  private:
-  Duration estimate_round_trip_time(const Link& link) const;
   void send_probes();
   void receive_datagrams();
   void handle_datagram(const Datagram& datagram);

@@ -87,6 +87,20 @@ Result<FileDescriptor> start_connection(const SocketAddress& destination, const 
   return socket;
 }
 
+Result<FileDescriptor> start_host_probe(const SocketAddress& destination, const SocketAddress& own_address) {
+  auto socket = start_connection(destination, own_address);
+  const linger reset{.l_onoff = 1, .l_linger = 0};
+  if (socket) setsockopt(socket->get(), SOL_SOCKET, SO_LINGER, &reset, sizeof reset);
+  return socket;
+}
+
+bool has_host_responded(int socket) {
+  int error = 0;
+  socklen_t size = sizeof error;
+  getsockopt(socket, SOL_SOCKET, SO_ERROR, &error, &size);
+  return error == ECONNREFUSED || get_tcp_status(socket).is_established;
+}
+
 TcpStatus get_tcp_status(int socket) {
   tcp_info info{};
   socklen_t size = sizeof info;

@@ -20,6 +20,11 @@ Result<FileDescriptor> create_listening_socket(const SocketAddress& address);
 // `own_address` is the source, so that each loopback address has its own range of ephemeral ports.
 Result<FileDescriptor> start_connection(const SocketAddress& destination, const SocketAddress& own_address);
 
+// Starts a connection that is reset when it is closed.
+Result<FileDescriptor> start_host_probe(const SocketAddress& destination, const SocketAddress& own_address);
+// Returns whether such a connection has been accepted or refused.
+bool has_host_responded(int socket);
+
 SocketAddress get_local_address(int socket);
 // Returns nothing after a reset.
 std::optional<SocketAddress> get_peer_address(int socket);

@@ -11,6 +11,7 @@
 #include "base/common/event_log.h"
 #include "runtime/transport/connector.h"
 #include "runtime/transport/datagram_socket.h"
+#include "runtime/transport/host_prober.h"
 #include "runtime/transport/link.h"
 #include "runtime/transport/loss_repair.h"
 #include "runtime/transport/tcp_socket.h"
@@ -27,6 +28,11 @@ constexpr Duration kBacklogScanInterval = std::chrono::milliseconds(50);
 constexpr Duration kBacklogMemory = std::chrono::milliseconds(500);
 // A peer whose message pauses for longer may itself be paused.
 constexpr Duration kMaxReceiveGap = std::chrono::seconds(2);
+// Linux delays an acknowledgment by up to 40 ms, but never that of a SYN.
+constexpr Duration kMaxAcknowledgmentDelay = std::chrono::milliseconds(45);
+constexpr Duration kMaxAcceptDelay = std::chrono::milliseconds(2);
+// A daemon that is cut off would otherwise hold two descriptors for each link.
+constexpr size_t kMaxSpareConnectionCount = 16;
 constexpr int kMaxPortAttemptCount = 8;
 
 struct Sockets {
@@ -141,10 +147,18 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver, pr
   bool is_host_silent(LinkId id) override { return get_tcp_status(find_descriptor(id)).is_awaiting_host; }
 
   Duration get_host_silence(LinkId id) override {
-    if (const auto connector = connectors_.find(id); connector != connectors_.end())
-      return connector->second.get_host_silence();
     Link* link = find_link(id);
-    return link == nullptr || link->get_descriptor() < 0 ? Duration() : link->get_host_silence();
+    if (link == nullptr) return {};
+    const Duration round_trip_time = repair_.estimate_round_trip_time(*link);
+    if (const auto position = connectors_.find(id); position != connectors_.end()) {
+      const Connector& connector = position->second;
+      return prober_.confirm_silence({connector.get_destination(), connector.get_host_silence(),
+                                      kMaxAcceptDelay + round_trip_time, round_trip_time});
+    }
+    const Duration silence = link->get_descriptor() < 0 ? Duration() : link->get_host_silence();
+    const Duration normal_silence = kMaxAcknowledgmentDelay + round_trip_time;
+    const auto peer = silence > normal_silence ? link->find_datagram_address() : std::nullopt;
+    return peer ? prober_.confirm_silence({*peer, silence, normal_silence, round_trip_time}) : silence;
   }
 
   bool is_link_congested(LinkId id) override {
@@ -240,8 +254,14 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver, pr
   }
 
   void retry_connection(LinkId id, bool is_network_lossy) override {
-    if (const auto connector = connectors_.find(id); connector != connectors_.end())
-      connector->second.retry_if_stalled(is_network_lossy, get_time());
+    const auto connector = connectors_.find(id);
+    if (connector == connectors_.end() || !connector->second.retry_if_stalled(is_network_lossy, get_time()))
+      return;
+    std::erase_if(retried_links_, [&](LinkId other) { return other == id || !connectors_.contains(other); });
+    retried_links_.push_back(id);
+    if (retried_links_.size() <= kMaxSpareConnectionCount) return;
+    connectors_.at(retried_links_.front()).close_spare_connection();
+    retried_links_.erase(retried_links_.begin());
   }
 
   void handle_unknown_datagram(const Datagram& datagram) override {
@@ -305,6 +325,8 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver, pr
   std::map<LinkId, Connector> connectors_;
   std::string datagram_address_;
   LossRepair repair_;
+  HostProber prober_{loop_, config_.listen_address};
+  std::vector<LinkId> retried_links_;  // Those that may have a spare connection, oldest first.
   std::optional<WorkerPool> workers_;
   std::optional<Status> exit_status_;
   std::function<void(Status)> on_exit_;

@@ -1,10 +1,12 @@
 #include "runtime/transport/tls_environment.h"
 
 #include <gmock/gmock.h>
-#include <poll.h>
 #include <sys/resource.h>
 
+#include <filesystem>
+
 #include "environment_test_support.h"
+#include "full_listener.h"
 #include "runtime/transport/tcp_socket.h"
 
 namespace tgfs {
@@ -64,30 +66,14 @@ TEST_F(TlsEnvironmentTest, MessagesOvertakeABulkMessageInTransit) {
   EXPECT_TRUE(server_.messages == std::vector<std::string>({make_pattern(50000), "resume", bulk_message}));
 }
 
-// The kernel ignores new connections to it, because its accept queue is full.
-struct FullListener {
-  explicit FullListener(std::string_view host) {
-    const SocketAddress any_port = SocketAddress::parse(fmt::format("{}:0", host)).value();
-    EXPECT_EQ(bind(listener.get(), any_port.get_native(), any_port.get_native_size()), 0);
-    EXPECT_EQ(listen(listener.get(), 0), 0);
-    const SocketAddress address = get_local_address(listener.get());
-    EXPECT_EQ(connect(queued.get(), address.get_native(), address.get_native_size()), 0);
-    pollfd request{listener.get(), POLLIN, 0};
-    EXPECT_EQ(poll(&request, 1, -1), 1);
-  }
-
-  FileDescriptor listener{socket(AF_INET, SOCK_STREAM, 0)};
-  FileDescriptor queued{socket(AF_INET, SOCK_STREAM, 0)};
-};
-
 TEST_F(TlsEnvironmentTest, BacklogToAHostExplainsTheSilenceOfOnlyItsOtherLinks) {
   Peer client(*loop_, {.handshake = {.timeout = 1h}});
   Environment& environment = *client.environment;
   const FullListener same_host("127.0.0.1");
   const FullListener other_host("127.0.0.2");
   const LinkId busy_link = establish_link(client);
-  const LinkId displaced_link = client.send_to(get_local_address(same_host.listener.get()), "a");
-  const LinkId lost_link = client.send_to(get_local_address(other_host.listener.get()), "a");
+  const LinkId displaced_link = client.send_to(same_host.get_address(), "a");
+  const LinkId lost_link = client.send_to(other_host.get_address(), "a");
   ASSERT_TRUE(environment.is_host_silent(displaced_link) && environment.is_host_silent(lost_link));
   EXPECT_FALSE(environment.is_link_congested(displaced_link));
 
@@ -101,6 +87,21 @@ TEST_F(TlsEnvironmentTest, BacklogToAHostExplainsTheSilenceOfOnlyItsOtherLinks) 
   }));
   EXPECT_FALSE(environment.is_link_congested(lost_link));
   EXPECT_TRUE(run_until(*loop_, [&] { return !environment.is_link_congested(displaced_link); }));
+}
+
+TEST_F(TlsEnvironmentTest, LinksToASilentHostHoldFewSpareDescriptors) {
+  constexpr int kLinkCount = 128;
+  const auto count_descriptors = [] {
+    return std::distance(std::filesystem::directory_iterator("/proc/self/fd"), {});
+  };
+  Peer client(*loop_, {.handshake = {.timeout = 1h}});
+  const FullListener silent_host("127.0.0.1");
+  const auto earlier_count = count_descriptors();
+  for (int index = 0; index < kLinkCount; ++index)
+    client.environment->begin_response_wait(client.send_to(silent_host.get_address(), "a"));
+  // One event retries all links that are due.
+  ASSERT_TRUE(run_until(*loop_, [&] { return count_descriptors() >= earlier_count + kLinkCount + 16; }));
+  EXPECT_EQ(count_descriptors(), earlier_count + kLinkCount + 16);
 }
 
 TEST_F(TlsEnvironmentTest, RejectsAnotherKeyOrVersionWithoutTellingTheStateMachine) {

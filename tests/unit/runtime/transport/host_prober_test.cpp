@@ -1,0 +1,58 @@
+#include "runtime/transport/host_prober.h"
+
+#include "full_listener.h"
+#include "loop_test_support.h"
+
+namespace tgfs {
+namespace {
+
+using namespace std::chrono_literals;
+
+class HostProberTest : public testing::Test {
+ protected:
+  Duration confirm_silence(const SocketAddress& peer, Duration duration = 400ms) {
+    return prober_.confirm_silence({.peer = peer, .duration = duration, .normal_duration = kNormalSilence});
+  }
+  // Only a probe's response makes the silence shorter than a normal one.
+  bool wait_for_response(const SocketAddress& peer) {
+    return run_until(*loop_, [&] { return confirm_silence(peer) < kNormalSilence; });
+  }
+
+  static constexpr Duration kNormalSilence = 300ms;
+  const SocketAddress loopback_ = SocketAddress::parse("127.0.0.1").value();
+  std::unique_ptr<EventLoop> loop_ = create_event_loop();
+  HostProber prober_{*loop_, loopback_};
+};
+
+TEST_F(HostProberTest, KernelRespondsForADaemonThatNeitherRunsNorSeesTheProbe) {
+  const FileDescriptor listener = create_listening_socket(loopback_).value();
+  const SocketAddress peer = get_local_address(listener.get());
+  EXPECT_EQ(confirm_silence(peer), kNormalSilence);
+  EXPECT_TRUE(wait_for_response(peer));
+  EXPECT_FALSE(FileDescriptor(accept(listener.get(), nullptr, nullptr)));
+  EXPECT_EQ(confirm_silence(peer, 2 * HostProber::kMaxExplainedSilence),
+            2 * HostProber::kMaxExplainedSilence);
+}
+
+TEST_F(HostProberTest, RefusalIsAResponse) {
+  const FileDescriptor closed_port(socket(AF_INET, SOCK_STREAM, 0));
+  ASSERT_EQ(bind(closed_port.get(), loopback_.get_native(), loopback_.get_native_size()), 0);
+  EXPECT_TRUE(wait_for_response(get_local_address(closed_port.get())));
+}
+
+TEST_F(HostProberTest, FailedProbesConfirmTheSilence) {
+  const FullListener silent_host("127.0.0.1");
+  EXPECT_EQ(confirm_silence(silent_host.get_address()), kNormalSilence);
+  EXPECT_TRUE(run_until(*loop_, [&] { return confirm_silence(silent_host.get_address()) == 400ms; }));
+}
+
+TEST_F(HostProberTest, SilenceBeyondTheBoundOfSocketsIsNotDoubted) {
+  for (size_t index = 0; index <= HostProber::kMaxSocketCount; ++index) {
+    const FullListener silent_host(fmt::format("127.0.0.{}", index + 1));
+    EXPECT_EQ(confirm_silence(silent_host.get_address()),
+              index < HostProber::kMaxSocketCount ? kNormalSilence : 400ms);
+  }
+}
+
+}  // namespace
+}  // namespace tgfs
