@@ -5,6 +5,7 @@ import contextlib
 import json
 import math
 import random
+import re
 import time
 from collections import Counter
 from collections.abc import Iterator
@@ -21,6 +22,8 @@ FAULTS = {"none": 0, "loss": 1, "blocked_udp": 0, "top_relay_host": 0, "lost_hos
 FAULTS["early"] = 0
 # Longer than a delayed acknowledgment, as the pause between a user's reads is.
 MEAN_PAUSE_S = 0.06
+# Results that differ only in it need one check.
+OPERATION_NUMBER = re.compile(rb'"operation": ?\d+')
 
 
 def parse_condition(text: str) -> list[tuple[str, float]]:
@@ -86,7 +89,8 @@ def inject_fault(
 @dataclass
 class Samples:
     latencies_s: list[float] = field(default_factory=list)
-    first_latencies_s: list[float] = field(default_factory=list)
+    first_latencies_s: list[float] = field(default_factory=list)  # Of the first read of each round.
+    later_latencies_s: list[float] = field(default_factory=list)
     packet_counts: Counter[str] = field(default_factory=Counter)
     incomplete_read_count: int = 0  # Reads that lack a healthy rank.
 
@@ -94,6 +98,7 @@ class Samples:
         return {
             **summarize_latencies(self.latencies_s),
             "first_ms": round(max(self.first_latencies_s) * 1000),
+            "later_p99_ms": summarize_latencies(self.later_latencies_s or [0])["p99_ms"],
             "missed_healthy": self.incomplete_read_count,
             **{name: count // len(self.latencies_s) for name, count in self.packet_counts.items()},
         }
@@ -111,10 +116,11 @@ def sample_reads(
         with GroupFile(path) as data_file:
             data = data_file.read_bytes()
             samples.latencies_s.append(time.perf_counter() - start)
-        results[data] += 1
+        results[OPERATION_NUMBER.sub(b'"operation": 0', data, count=1)] += 1
         time.sleep(random.uniform(0, 2 * MEAN_PAUSE_S))
     samples.packet_counts.update(hosts.count_sent_packets())
     samples.first_latencies_s.append(samples.latencies_s[-count])
+    samples.later_latencies_s += samples.latencies_s[-count:][1:]
     faulty_ranks = model.get_node_ranks(*(name for name in faulty_daemons if name.startswith("sim")))
     for data, read_count in results.items():
         report = json.loads(data)
