@@ -130,7 +130,7 @@ void Link::handle_readiness(bool is_readable, bool is_writable) {
 
 // Reads once, so that a large message does not delay the other links.
 void Link::receive_messages() {
-  // On the stack, it would separate the handler's frames from those that are prefetched at a wakeup.
+  // On the stack, it would move the handler's frames to further pages.
   thread_local const auto buffer = std::make_unique_for_overwrite<TlsStream::ReadBuffer>();
   const auto input = stream_->read(*buffer);
   if (!input) return report_failure(input.error());

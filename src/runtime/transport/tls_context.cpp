@@ -1,10 +1,14 @@
 #include "runtime/transport/tls_context.h"
 
+#include <openssl/engine.h>
 #include <openssl/err.h>
 #include <openssl/ssl.h>
 
 #include <algorithm>
 #include <array>
+#include <mutex>
+
+#include "runtime/transport/tls_scratch.h"
 
 namespace tgfs {
 namespace {
@@ -58,10 +62,36 @@ int select_protocol(SSL* connection, const unsigned char** selected, unsigned ch
   return SSL_TLSEXT_ERR_OK;
 }
 
+// Selects OpenSSL's built-in AES-GCM, which libssl calls directly. The provider's has the same code, but gets
+// the nonce and the tag of each record in lists of named parameters (journal/hot-path.md). OpenSSL 4 has only
+// the provider's, which also remains after a failure.
+void select_direct_cipher() {
+#ifndef OPENSSL_NO_ENGINE
+#pragma GCC diagnostic push
+#pragma GCC diagnostic ignored "-Wdeprecated-declarations"
+  const std::unique_ptr<ENGINE, int (*)(ENGINE*)> engine(ENGINE_new(), ENGINE_free);
+  const auto get_cipher = [](ENGINE* /*engine*/, const EVP_CIPHER** cipher, const int** ids, int /*id*/) {
+    static constexpr int kCipherId = NID_aes_128_gcm;
+    if (cipher != nullptr) *cipher = EVP_aes_128_gcm();
+    if (cipher == nullptr) *ids = &kCipherId;
+    return 1;
+  };
+  if (engine && ENGINE_set_ciphers(engine.get(), get_cipher) == 1) ENGINE_set_default_ciphers(engine.get());
+#pragma GCC diagnostic pop
+#endif
+}
+
 }  // namespace
 
 // OpenSSL is linked statically, so the host's openssl.cnf may be for another version.
-void initialize_openssl() { OPENSSL_init_ssl(OPENSSL_INIT_NO_LOAD_CONFIG, nullptr); }
+void initialize_openssl() {
+  static std::once_flag flag;
+  std::call_once(flag, [] {
+    install_tls_allocator();
+    OPENSSL_init_ssl(OPENSSL_INIT_NO_LOAD_CONFIG, nullptr);
+    select_direct_cipher();
+  });
+}
 
 bool is_key_request(const SSL* connection) { return SSL_get_app_data(connection) != nullptr; }
 
@@ -93,8 +123,9 @@ bool TlsContext::configure_context() {
   SSL_CTX_set_num_tickets(context_, 0);
   SSL_CTX_clear_options(context_, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
   SSL_CTX_set_options(context_, SSL_OP_IGNORE_UNEXPECTED_EOF);  // A peer that exits is no protocol error.
-  // No SSL_MODE_RELEASE_BUFFERS: it costs a node server 7% of its CPU time (journal/daemon-cost.md).
-  SSL_CTX_set_mode(context_, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
+  // Between records, a link returns its buffers to the shared ones of tls_scratch.h.
+  SSL_CTX_set_mode(context_, SSL_MODE_ENABLE_PARTIAL_WRITE | SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER |
+                                 SSL_MODE_RELEASE_BUFFERS);
   return SSL_CTX_set_min_proto_version(context_, TLS1_3_VERSION) == 1 &&
          SSL_CTX_set_ciphersuites(context_, kCipherSuiteName) == 1 &&
          SSL_CTX_set1_groups_list(context_, "X25519") == 1 &&

@@ -4,6 +4,7 @@
 #include <openssl/ssl.h>
 
 #include "runtime/transport/tls_error.h"
+#include "runtime/transport/tls_scratch.h"
 
 namespace tgfs {
 namespace {
@@ -33,13 +34,15 @@ EndpointId TlsStream::get_peer_id() const {
 }
 
 Result<std::string_view> TlsStream::read(ReadBuffer& buffer) {
+  const TlsScratchScope scope;
   SSL* const connection = connection_.get();
   size_t size = 0;
   for (bool has_more = true; has_more;) {
     // Read-ahead takes a short record with one system call. It ends in time for `buffer` to take all that
     // libssl holds, because the event loop watches only the socket.
     const bool has_space = buffer.size() - size >= kMinReadAheadSpace;
-    SSL_set_read_ahead(connection, has_space ? 1 : 0);
+    if (std::exchange(reads_ahead_, has_space) != has_space)
+      SSL_set_read_ahead(connection, has_space ? 1 : 0);
     size_t record_size = 0;
     if (SSL_read_ex(connection, &buffer[size], buffer.size() - size, &record_size) != 1) {
       const Result<TlsState> state = classify_tls_failure(connection, 0);
@@ -58,6 +61,7 @@ Result<std::string_view> TlsStream::read(ReadBuffer& buffer) {
 }
 
 Result<size_t> TlsStream::write(std::string_view data) {
+  const TlsScratchScope scope;
   size_t size = 0;
   if (SSL_write_ex(connection_.get(), data.data(), data.size(), &size) != 1)
     return classify_tls_failure(connection_.get(), 0).map([](TlsState) { return size_t{0}; });

@@ -49,6 +49,7 @@ class TlsStream {
   std::unique_ptr<StreamSocket> socket_;
   SslPointer connection_;
   bool has_partial_record_ = false;
+  bool reads_ahead_ = false;
   uint64_t record_count_ = 0;  // Written with the current key.
 };
 

@@ -97,6 +97,32 @@ TEST_F(TlsStreamTest, DeliversTheLastRecordBeforeTheEndOfTheStream) {
   EXPECT_EQ(reader_->read(buffer_).error().code, ECONNRESET);
 }
 
+// There are more such streams than shared buffers.
+TEST_F(TlsStreamTest, StreamsKeepTheirPartialRecordsApart) {
+  struct Connection {
+    TlsStream writer;
+    TlsStream reader;
+    std::string rest;
+  };
+  constexpr size_t kRecordBytes = 5000;
+  std::vector<Connection> connections;
+  for (char letter = 'a'; letter < 'g'; ++letter, connect_streams()) {
+    ASSERT_TRUE(writer_->write(std::string(kRecordBytes, letter)));
+    const ssize_t size = recv(reader_->get_descriptor(), buffer_.data(), buffer_.size(), 0);
+    // The first stream gets a part of the header, and the second one exactly the header.
+    const size_t prefix_size = 3 + 2 * connections.size() * connections.size() * connections.size();
+    ASSERT_EQ(send(writer_->get_descriptor(), buffer_.data(), prefix_size, 0), prefix_size);
+    std::string rest(buffer_.data() + prefix_size, size - prefix_size);
+    EXPECT_EQ(read_ready_input(), "");
+    EXPECT_TRUE(reader_->has_partial_record());
+    connections.push_back({std::move(*writer_), std::move(*reader_), std::move(rest)});
+  }
+  for (char letter = 'a'; auto& [writer, reader, rest] : connections) {
+    ASSERT_EQ(send(writer.get_descriptor(), rest.data(), rest.size(), 0), rest.size());
+    EXPECT_TRUE(reader.read(buffer_) == std::string(kRecordBytes, letter++));
+  }
+}
+
 TEST_F(TlsStreamTest, RejectsAModifiedRecord) {
   ASSERT_TRUE(writer_->write("message"));
   const ssize_t size = recv(reader_->get_descriptor(), buffer_.data(), buffer_.size(), 0);
