@@ -1,5 +1,7 @@
 #include "filter/builtin/thread_mapper.h"
 
+#include <array>
+
 #include "base/common/function_ids.h"
 #include "base/common/lines.h"
 
@@ -49,19 +51,25 @@ class NodeThreads {
     if (!text.starts_with(kThreadHeaderPrefix)) {
       if (latest_.role != role || latest_.frames != text)
         latest_ = {text, role, find_stack(text, role, content)};
-      return count_latest_thread();
+      return count_threads(latest_.stack_index, 1);
     }
-    while (!text.empty()) {
-      take_line(text);
-      if (!starts_with_latest_thread(text, role)) {
-        const std::string_view frames =
-            text.substr(0, text.starts_with(' ') ? find_unindented_line(text) : 0);
-        latest_ = {frames, role, find_stack(frames, role, content), frames.ends_with('\n')};
-      }
-      count_latest_thread();
-      text.remove_prefix(latest_.frames.size());
-      role = std::max(role, ThreadRole::kOther);
+    ThreadRuns& previous_runs = previous_runs_[is_child ? 1 : 0];
+    ThreadRuns runs;
+    const ThreadRun* candidate = previous_runs.begin();
+    for (uint32_t thread_index = 0; !text.empty(); role = std::max(role, ThreadRole::kOther)) {
+      while (candidate != previous_runs.end() && candidate->first_index < thread_index) ++candidate;
+      const bool is_repeated = candidate != previous_runs.end() && candidate->first_index == thread_index &&
+                               starts_with_lines(text, candidate->text);
+      const ThreadRun run = is_repeated ? *candidate : parse_thread(text, thread_index, role, content);
+      count_threads(run.stack_index, run.thread_count);
+      thread_index += run.thread_count;
+      if (runs.empty() || runs.back().stack_index != run.stack_index)
+        runs.push_back({text.substr(0, 0), run.first_index, 0, run.stack_index});
+      runs.back().text = {runs.back().text.data(), runs.back().text.size() + run.text.size()};
+      runs.back().thread_count += run.thread_count;
+      text.remove_prefix(run.text.size());
     }
+    previous_runs = std::move(runs);
   }
 
   // Gives the threads that were added since the previous call to the member at `position`.
@@ -91,13 +99,38 @@ class NodeThreads {
     bool has_indented_lines = false;  // And nothing else.
   };
 
-  bool starts_with_latest_thread(std::string_view text, ThreadRole role) const {
-    return latest_.has_indented_lines && latest_.role == role && text.starts_with(latest_.frames) &&
-           !text.substr(latest_.frames.size()).starts_with(' ');
+  // Consecutive threads of a process that have one stack. The processes of a job have mostly equal runs, and
+  // one comparison with the previous process then replaces the parsing of a run.
+  struct ThreadRun {
+    std::string_view text;  // With the headers.
+    uint32_t first_index = 0;
+    uint32_t thread_count = 0;
+    uint32_t stack_index = 0;
+  };
+  using ThreadRuns = absl::InlinedVector<ThreadRun, 16>;
+
+  // Returns whether `text` starts with `lines`, and no further frame follows them.
+  static bool starts_with_lines(std::string_view text, std::string_view lines) {
+    return lines.ends_with('\n') && text.starts_with(lines) && !text.substr(lines.size()).starts_with(' ');
   }
 
-  void count_latest_thread() {
-    if (stacks_[latest_.stack_index].entry.thread_count++ == 0) member_stacks_.push_back(latest_.stack_index);
+  // Returns the first thread of `text`.
+  ThreadRun parse_thread(std::string_view text, uint32_t thread_index, ThreadRole role,
+                         const Bytes& content) {
+    std::string_view rest = text;
+    take_line(rest);
+    if (!latest_.has_indented_lines || latest_.role != role || !starts_with_lines(rest, latest_.frames)) {
+      const std::string_view frames = rest.substr(0, rest.starts_with(' ') ? find_unindented_line(rest) : 0);
+      latest_ = {frames, role, find_stack(frames, role, content), /*has_indented_lines=*/true};
+    }
+    const size_t size = text.size() - rest.size() + latest_.frames.size();
+    return {text.substr(0, size), thread_index, 1, latest_.stack_index};
+  }
+
+  void count_threads(uint32_t stack_index, uint32_t count) {
+    uint32_t& thread_count = stacks_[stack_index].entry.thread_count;
+    if (thread_count == 0) member_stacks_.push_back(stack_index);
+    thread_count += count;
   }
 
   uint32_t find_stack(std::string_view frames, ThreadRole role, const Bytes& content) {
@@ -131,6 +164,7 @@ class NodeThreads {
   absl::InlinedVector<Stack, 32> stacks_;
   absl::InlinedVector<uint32_t, 32> member_stacks_;
   LatestThread latest_;
+  std::array<ThreadRuns, 2> previous_runs_;  // Of the last member, and of the last child.
   ThreadTableBuilder builder_;
 };
 

@@ -147,7 +147,8 @@ const ProcessRow& SimulatedProcess::get_threads() const {
 }
 
 uint32_t SimulatedProcess::get_stack_rank() const {
-  return (rank_ + get_step_count() + (is_rank() ? 0 : parent_->get_step_count())) % context_->job->rank_count;
+  const uint64_t rank = rank_ + get_step_count() + (is_rank() ? 0 : parent_->get_step_count());
+  return rank < context_->rank_count ? rank : rank % context_->rank_count;
 }
 
 uint64_t SimulatedProcess::get_stack_time_ms() const {
@@ -157,8 +158,8 @@ uint64_t SimulatedProcess::get_stack_time_ms() const {
 
 Bytes SimulatedProcess::read_main_stack(StackForm form) const {
   const uint32_t rank = get_stack_rank();
-  const StackRow& row = context_->table->get_stack_row(get_threads().front(), rank);
-  return context_->table->get_stack(row, form, *context_,
+  const StackRow& row = context_->stacks.get_row(get_main_thread(), rank);
+  return context_->stacks.get_stack(row, form, *context_,
                                     {rank, process_index_, 0, row.period_ms == 0 ? 0 : get_stack_time_ms()});
 }
 
@@ -166,35 +167,44 @@ Bytes SimulatedProcess::read_all_stacks(StackForm form) const {
   if (get_threads().size() == 1) return read_main_stack(form);
   constexpr size_t kMaxIndexDigitCount = 4;
   constexpr size_t kCacheLineBytes = 64;
+  struct Part {
+    Bytes text;
+    uint32_t first_index = 0;
+    uint32_t thread_count = 0;  // That have `text` as their stack, or 0 if it is a ThreadRow::constant_text.
+  };
+  const StackTable& stacks = context_->stacks;
   ThreadState thread{get_stack_rank(), process_index_, 0, get_stack_time_ms()};
-  absl::InlinedVector<std::pair<Bytes, uint32_t>, 16> stacks;  // Each with its number of consecutive threads.
+  absl::InlinedVector<Part, 16> parts;
   size_t max_size = 0;
   for (const ThreadRow& threads : get_threads()) {
-    const StackRow& row = context_->table->get_stack_row(threads, thread.rank);
+    if (form == StackForm::kWithHeader && threads.constant_text.size != 0) {
+      parts.push_back({{stacks.get_text(form, threads.constant_text)}});
+      max_size += threads.constant_text.size;
+      thread.thread_index += threads.count;
+      continue;
+    }
+    const StackRow& row = stacks.get_row(threads, thread.rank);
     const uint32_t step = row.ending_count == 1 ? threads.count : 1;
     for (uint32_t index = 0; index < threads.count; index += step, thread.thread_index += step) {
-      stacks.emplace_back(context_->table->get_stack(row, form, *context_, thread), step);
-      max_size += step * (stacks.back().first.view.size() + kMaxIndexDigitCount);
+      parts.push_back({stacks.get_stack(row, form, *context_, thread), thread.thread_index, step});
+      max_size += step * (parts.back().text.view.size() + kMaxIndexDigitCount);
     }
   }
-  const std::shared_ptr<char[]> buffer(new char[max_size]);  // NOLINT(modernize-avoid-c-arrays)
+  std::string text;
+  text.reserve(max_size);
   // A node server wakes with cold caches, and the misses of prefetches overlap.
   for (size_t offset = 0; offset < max_size; offset += kCacheLineBytes)
-    __builtin_prefetch(buffer.get() + offset, 1);
-  char* end = buffer.get();
-  uint32_t thread_index = 0;
-  for (const auto& [stack, thread_count] : stacks) {
-    for (uint32_t index = 0; index < thread_count; ++index) {
-      end = fmt::format_to(end, FMT_COMPILE("thread {}"), thread_index++);
-      end = std::ranges::copy(stack.view.substr(kMainThreadHeader.size() - 1), end).out;
-    }
+    __builtin_prefetch(text.data() + offset, 1);
+  for (const Part& part : parts) {
+    if (part.thread_count == 0) text += part.text.view;
+    for (uint32_t index = 0; index < part.thread_count; ++index)
+      append_thread(text, part.text.view, part.first_index + index);
   }
-  return {{buffer.get(), end}, buffer};
+  return make_bytes(std::move(text));
 }
 
 Bytes SimulatedProcess::read_communication() const {
-  return context_->table->get_communication(
-      context_->table->get_stack_row(get_threads().front(), get_stack_rank()));
+  return context_->stacks.get_communication(context_->stacks.get_row(get_main_thread(), get_stack_rank()));
 }
 
 Bytes SimulatedProcess::read_status() const {

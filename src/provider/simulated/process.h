@@ -25,6 +25,10 @@ inline constexpr std::string_view kRackFieldName = "rack";
 // What the processes of one job on one node have in common.
 struct JobContext : JobLocation {
   const WorkloadTable* table = nullptr;
+  // These three are copies from `table` and `job`, which are on other pages.
+  StackTable stacks;
+  ThreadRow main_thread;
+  uint32_t rank_count = 0;
   mutable std::atomic<uint32_t> exited_process_count = 0;
   // Processes in equal states share one text while a read holds it. The key is the stack in the table,
   // whether the process is stopped, and whether it has stepped.
@@ -93,6 +97,9 @@ class SimulatedProcess {
   };
 
   const ProcessRow& get_threads() const;
+  const ThreadRow& get_main_thread() const {
+    return is_rank() ? context_->main_thread : get_threads().front();
+  }
   // Returns the rank whose initial stacks this process has now.
   uint32_t get_stack_rank() const;
   // Returns the time that chooses the endings of stacks. It stands still during a stop.

@@ -58,6 +58,7 @@ class ProcessFile final : public Entry {
   Result<Bytes> read(const ByteRange& range, Blocking blocking) override {
     if (process_->has_exited()) return make_exited_error();
     if (definition_->read == nullptr) return Entry::read(range, blocking);
+    if (range == ByteRange()) return (process_->*definition_->read)();
     return select_range((process_->*definition_->read)(), range);
   }
 
@@ -251,7 +252,7 @@ class JobDirectory final : public ProcessIndex<&SimulatedProcess::get_rank> {
  public:
   using ProcessIndex::ProcessIndex;
   Result<std::optional<JobRanks>> describe_job(Blocking /*blocking*/) override {
-    return JobRanks{.size = get_job().job->rank_count,
+    return JobRanks{.size = get_job().rank_count,
                     .version = uint64_t{1} + get_job().exited_process_count,
                     .name = get_job().name,
                     .has_unique_ranks = true,
@@ -295,6 +296,9 @@ class SimulatedProvider final : public ProcessProvider {
       static_cast<JobLocation&>(*job) = std::move(location);
       job->table = table.get();
       job->table_owner = table;
+      job->stacks = table->stacks;
+      job->main_thread = job->job->threads.front();
+      job->rank_count = job->job->rank_count;
       create_processes(*job, next_pid);
       job_directories.push_back({job->name, std::make_shared<JobDirectory>(job, job->processes)});
       pid_indexes.push_back(std::make_shared<PidIndex>(job, job->processes));

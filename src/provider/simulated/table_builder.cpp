@@ -1,5 +1,9 @@
 // Checks the descriptions of jobs, and builds the workload's table from them.
+#include <sys/mman.h>
+
 #include <algorithm>
+#include <cstring>
+#include <new>
 
 #include "base/sets/abbreviation.h"
 #include "base/sets/name_set.h"
@@ -90,6 +94,20 @@ Status check_job(const JobDescription& job) {
       .map([](const RangeSet&) {});
 }
 
+// Copies `values` to a read-only shared mapping of `table`. fork(2) does not copy the page tables of such a
+// mapping, so neither the time of a fork nor the child's memory depends on the array's size.
+template <typename Array>
+const typename Array::value_type* share_array(const Array& values, WorkloadTable& table) {
+  const auto bytes = std::as_bytes(std::span(values));
+  if (bytes.empty()) return nullptr;
+  void* address = mmap(nullptr, bytes.size(), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (address == MAP_FAILED) throw std::bad_alloc();
+  table.mappings.emplace_back(address, [size = bytes.size()](void* mapping) { munmap(mapping, size); });
+  std::memcpy(address, bytes.data(), bytes.size());
+  mprotect(address, bytes.size(), PROT_READ);
+  return static_cast<const typename Array::value_type*>(address);
+}
+
 class TableBuilder {
  public:
   void add_job(const JobDescription& job, uint32_t node_count) {
@@ -108,9 +126,10 @@ class TableBuilder {
   }
 
   WorkloadTable build_table(uint32_t node_count, uint32_t rack_size) const {
-    WorkloadTable table{node_count, rack_size, jobs_, SharedArray<uint32_t>(columns_),
-                        SharedArray<StackRow>(stacks_)};
-    for (const std::string& text : texts_) table.texts.emplace_back(text);
+    WorkloadTable table{node_count, rack_size, jobs_};
+    table.stacks = {share_array(columns_, table), share_array(stacks_, table)};
+    for (size_t form = 0; form < kStackFormCount; ++form)
+      table.stacks.texts[form] = share_array(texts_[form], table);
     return table;
   }
 
@@ -118,8 +137,27 @@ class TableBuilder {
   ProcessRow add_process(const JobDescription& job, const std::vector<StackRule>& main_stacks,
                          const std::vector<ThreadRule>& threads) {
     ProcessRow row{add_threads(job, 1, main_stacks)};
-    for (const ThreadRule& rule : threads) row.push_back(add_threads(job, rule.count, rule.stacks));
+    uint32_t thread_index = 1;
+    for (const ThreadRule& rule : threads) {
+      add_constant_text(row.emplace_back(add_threads(job, rule.count, rule.stacks)), thread_index);
+      thread_index += rule.count;
+    }
     return row;
+  }
+
+  void add_constant_text(ThreadRow& threads, uint32_t first_index) {
+    constexpr uint64_t kMaxTextBytes = 64 << 10;
+    const StackRow& row = stacks_[threads.first_stack];
+    const auto form = static_cast<size_t>(StackForm::kWithHeader);
+    const TextRange stack = row.texts[form];
+    if (threads.stack_column_offset || row.ending_count != 1 || row.has_placeholder ||
+        uint64_t{threads.count} * stack.size > kMaxTextBytes)
+      return;
+    std::string text;
+    for (uint32_t index = 0; index < threads.count; ++index)
+      append_thread(text, std::string_view(texts_[form]).substr(stack.begin, stack.size),
+                    first_index + index);
+    threads.constant_text = add_text(StackForm::kWithHeader, text);
   }
 
   ThreadRow add_threads(const JobDescription& job, uint32_t count, const std::vector<StackRule>& stacks) {
@@ -162,7 +200,11 @@ class TableBuilder {
   }
 
   TextRange add_text(StackForm form, std::string_view text) {
+    constexpr size_t kCacheLineBytes = 64;
     std::string& texts = texts_[static_cast<size_t>(form)];
+    // A digest reads whole cache lines.
+    if (text.size() >= 8 * kCacheLineBytes)
+      texts.resize((texts.size() + kCacheLineBytes - 1) & -kCacheLineBytes);
     texts += text;
     return {texts.size() - text.size(), static_cast<uint32_t>(text.size())};
   }

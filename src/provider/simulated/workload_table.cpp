@@ -40,9 +40,12 @@ uint32_t choose_ending(const StackRow& row, const ThreadState& thread) {
   return static_cast<uint32_t>((value ^ (value >> 31)) % row.ending_count);
 }
 
-std::string_view get_text(const WorkloadTable& table, StackForm form, TextRange range) {
-  const auto bytes = table.texts[static_cast<size_t>(form)].get_span(range.begin, range.begin + range.size);
-  return {bytes.data(), bytes.size()};
+[[gnu::noinline]] Bytes derive_stack(std::string_view frames, StackForm form, const JobLocation& location,
+                                     uint32_t rank) {
+  const std::string expanded_frames =
+      expand_placeholder(expand_placeholder(frames, kRankPlaceholder, std::to_string(rank)), kNodePlaceholder,
+                         get_simulated_node_name(location.node_index));
+  return make_bytes(format_stack(expanded_frames, form, location.job->name));
 }
 
 }  // namespace
@@ -107,32 +110,34 @@ std::vector<uint32_t> WorkloadTable::get_ranks(const JobLocation& location) cons
     return place_ranks(job.placement, job.rank_count, job_node_count, location.position);
   const size_t boundary_offset = job.placement_column_offset + location.position;
   const size_t ranks_offset = job.placement_column_offset + job_node_count + 1;
-  const auto ranks =
-      columns.get_span(ranks_offset + columns[boundary_offset], ranks_offset + columns[boundary_offset + 1]);
-  return {ranks.begin(), ranks.end()};
+  const uint32_t* const ranks = stacks.columns + ranks_offset;
+  return {ranks + stacks.columns[boundary_offset], ranks + stacks.columns[boundary_offset + 1]};
 }
 
 uint32_t WorkloadTable::get_delay_ms(const JobRow& job, uint32_t rank) const {
-  return job.delay_column_offset ? columns[*job.delay_column_offset + rank] : 0;
+  return job.delay_column_offset ? stacks.columns[*job.delay_column_offset + rank] : 0;
 }
 
-Bytes WorkloadTable::get_stack(const StackRow& row, StackForm form, const JobLocation& location,
-                               const ThreadState& thread) const {
+Bytes StackTable::get_stack(const StackRow& row, StackForm form, const JobLocation& location,
+                            const ThreadState& thread) const {
   const StackRow& stack = (&row)[choose_ending(row, thread)];
   const TextRange range = stack.texts[static_cast<size_t>(form)];
   if (!stack.has_placeholder && (range.size != 0 || form == StackForm::kPlain))
-    return {get_text(*this, form, range), nullptr};
-  const std::string frames =
-      expand_placeholder(expand_placeholder(get_text(*this, StackForm::kPlain, stack.texts.front()),
-                                            kRankPlaceholder, std::to_string(thread.rank)),
-                         kNodePlaceholder, get_simulated_node_name(location.node_index));
-  return make_bytes(format_stack(frames, form, location.job->name));
+    return {get_text(form, range), nullptr};
+  return derive_stack(get_text(StackForm::kPlain, stack.texts.front()), form, location, thread.rank);
 }
 
-Bytes WorkloadTable::get_communication(const StackRow& row) const {
-  if (row.communication.size != 0) return {get_text(*this, StackForm::kPlain, row.communication), nullptr};
+Bytes StackTable::get_communication(const StackRow& row) const {
+  if (row.communication.size != 0) return {get_text(StackForm::kPlain, row.communication), nullptr};
   return make_bytes(
       evidence::format_communication({.unknown_reason = "the workload has no operations for this stack"}));
+}
+
+void append_thread(std::string& text, std::string_view stack, uint32_t thread_index) {
+  const fmt::format_int number(thread_index);
+  text.append(kMainThreadHeader.substr(0, kMainThreadHeader.size() - 2))
+      .append(number.data(), number.size())
+      .append(stack.substr(kMainThreadHeader.size() - 1));
 }
 
 std::string get_simulated_node_name(uint32_t node_index) {
