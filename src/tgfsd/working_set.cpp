@@ -13,9 +13,6 @@ namespace {
 constexpr size_t kCacheLineBytes = 64;
 constexpr size_t kMinPageBytes = 4096;
 constexpr size_t kNodeHeapBytes = size_t{40} << 10;
-// The depth of the calls that handle a request, and of the event loop above them.
-constexpr size_t kHandlerStackBytes = size_t{12} << 10;
-constexpr size_t kLoopStackBytes = size_t{1} << 10;
 
 constinit CompactHeap compact_heap;
 constinit thread_local bool owns_compact_heap = false;
@@ -37,12 +34,9 @@ void enable_compact_heap(Role role) {
 
 void prefetch_working_set() {
   const auto heap_address = std::bit_cast<uintptr_t>(&compact_heap);
-  const auto stack_address = std::bit_cast<uintptr_t>(__builtin_frame_address(0)) - kHandlerStackBytes;
   // One line of each page comes first, so that the address translations overlap.
   prefetch_range(heap_address, kNodeHeapBytes, kMinPageBytes);
-  prefetch_range(stack_address, kHandlerStackBytes + kLoopStackBytes, kMinPageBytes);
   prefetch_range(heap_address, compact_heap.get_used_size(), kCacheLineBytes);
-  prefetch_range(stack_address, kHandlerStackBytes + kLoopStackBytes, kCacheLineBytes);
 }
 
 }  // namespace tgfs
