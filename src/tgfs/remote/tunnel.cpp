@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 
 // After this silence, the tunnel dials again. It keeps the link until another one has responded.
 constexpr Duration kSilenceTimeout = 3 * kLinkHeartbeatInterval;
+// The other routes wait this long for the preferred one, whose gateway has the streams.
+constexpr Duration kPreferenceDelay = 500ms;
 constexpr Duration kAttemptTimeout = 15s;
 constexpr Duration kMinRetryDelay = 100ms;
 constexpr Duration kMaxRetryDelay = 5s;
@@ -128,6 +130,8 @@ class Tunnel {
     }
     TimePoint wakeup = now + kLinkHeartbeatInterval;
     for (Route& route : routes_) {
+      if (const Route& preferred = routes_.front(); &route != &preferred && !route.failure && !route.attempt)
+        route.dial_time = preferred.failure ? now : preferred.dial_time + kPreferenceDelay;
       if (route.attempt && now - route.dial_time > kAttemptTimeout)
         fail_route(route,
                    {ETIMEDOUT, fmt::format("no response within {}", format_duration(kAttemptTimeout))});
@@ -175,6 +179,7 @@ class Tunnel {
     if (!control_watch_) return loop_->stop();
     if (!is_active(link)) return fail_route(route, cause);
     route.failure = cause;
+    if (!is_final_failure(route)) route.failure.reset();
     // A link that fails at once must not be replaced in a tight loop.
     if (!route.attempt)
       route.dial_time =
@@ -205,6 +210,8 @@ class Tunnel {
     active_.reset();
     active_ = Route{{}, std::move(route.attempt), std::move(route.link), route.dial_time};
     for (Route& other : routes_) other.forget_attempts();
+    routes_.splice(routes_.begin(), routes_,
+                   std::ranges::find(routes_, &route, [](const Route& other) { return &other; }));
     clock_offset_.reset();
     send_status();
   }
@@ -227,7 +234,7 @@ class Tunnel {
   const int control_socket_;
   std::unique_ptr<DescriptorWatch> control_watch_;  // Null once the client has exited.
   std::unique_ptr<Timer> timer_;
-  std::list<Route> routes_;
+  std::list<Route> routes_;      // The first is the preferred one.
   std::optional<Route> active_;  // The attempt and the link that carry the streams.
   StreamSet streams_{*loop_, kRequestWindowBytes, kResponseWindowBytes};
   StreamId last_stream_id_ = 0;
