@@ -98,6 +98,11 @@ StallEvent StallTracker::take_event(TimePoint now) {
   return {kind, name, is_total, needs_report};
 }
 
+bool StallTracker::add_job_end(TimePoint now, TimePoint end_time) {
+  job_end_time_ = std::max(job_end_time_.value_or(end_time), end_time);
+  return now - end_time < timeout_;
+}
+
 TimePoint StallTracker::get_next_round_time(TimePoint now) const {
   TimePoint time = now + get_interval();
   for (const auto& [name, job] : jobs_) {

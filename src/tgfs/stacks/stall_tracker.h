@@ -44,6 +44,8 @@ class StallTracker {
   // Whether the verdict has been kUndetermined for the timeout, in any number of windows.
   bool is_undetermined(TimePoint now, const std::string& job) const;
   StallEvent take_event(TimePoint now);
+  // For a job that `set_jobs` may never have had. Returns whether it has ended within the timeout.
+  bool add_job_end(TimePoint now, TimePoint end_time);
   TimePoint get_next_round_time(TimePoint now) const;
 
  private:

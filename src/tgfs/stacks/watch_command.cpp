@@ -168,9 +168,18 @@ class Watcher {
     return may_have_ranks;
   }
 
+  // A step can start and end between two searches.
+  bool has_recent_step() {
+    const auto duration =
+        target_.has_all_steps() ? query_time_since_step_end(target_.get_slurm_job()) : std::nullopt;
+    return duration && tracker_.add_job_end(Clock::now(), Clock::now() - *duration);
+  }
+
   // Returns the exit status if the event ends the watch.
-  std::optional<ExitStatus> handle_event(const StallEvent& event) {
+  std::optional<ExitStatus> handle_event(StallEvent event) {
     using enum StallEvent::Kind;
+    if (event.is_total && (event.kind == kHang || options_.exit_verdict == "stalled"))
+      event.is_total = !has_recent_step();
     if (event.needs_report) report_job(monitors_.at(event.job));
     if (event.is_total && event.kind == kHang) return ExitStatus::kHung;
     if (event.is_total && options_.exit_verdict == "stalled") return ExitStatus::kStalled;

@@ -5,6 +5,7 @@
 #include "base/common/lines.h"
 #include "base/common/parsing.h"
 #include "tgfs/launch/launch_record.h"
+#include "tgfs/launch/scheduler_query.h"
 #include "tgfs/launch/slurm_job.h"
 #include "tgfs/stacks/group_selection.h"
 #include "tgfs/stacks/job_observer.h"
@@ -58,6 +59,23 @@ SlurmRun query_slurm_run(const std::string& job) {
   if (*state == "PENDING" || *state == "SPECIAL_EXIT" || state->starts_with("REQUEUE"))
     return {job, kPending};
   return {job, *state == "SUSPENDED" || *state == "STOPPED" ? kSuspended : kChanging};
+}
+
+std::optional<Duration> query_time_since_step_end(const std::string& job) {
+  // `tgfs up` and the other tools have steps too. A step that still runs ends at `Unknown`.
+  static const re2::LazyRE2 ended_step{R"(\d+\.\d+\|(\d+)\|(.*))"};
+  const auto lines = run_query(
+      "env SLURM_TIME_FORMAT=%s sacct",
+      {"--noheader", "--parsable2", "--jobs=" + job, "--format=JobIDRaw,End,JobName"}, kStateQueryTimeout);
+  std::optional<time_t> latest_time;
+  for (const std::string& line : lines.value_or(std::vector<std::string>())) {
+    time_t time = 0;
+    if (std::string name; RE2::FullMatch(line, *ended_step, &time, &name) && name != "tgfs")
+      latest_time = std::max(latest_time.value_or(time), time);
+  }
+  if (!latest_time) return std::nullopt;
+  // Slurm rounds down to seconds.
+  return std::chrono::seconds(std::max<time_t>(std::time(nullptr) - *latest_time - 1, 0));
 }
 
 // Other allocations on this host have the same default session directory.

@@ -11,6 +11,10 @@ namespace tgfs::stacks {
 
 SlurmRun query_slurm_run(const std::string& job);
 
+// Returns the time since the latest end of one of the job's steps. Returns nothing without such a step, or
+// without Slurm's accounting.
+std::optional<Duration> query_time_since_step_end(const std::string& job);
+
 // Returns the options of a temporary session, which are empty if the running session serves.
 std::vector<std::string> list_launch_arguments(const std::string& session_directory, const Options& options);
 
