@@ -8,15 +8,17 @@ the tree. And no result named the rank that the others wait for.
 ## Design
 
 - A periodic perf event copies a running thread's stack into a ring, and the node unwinds about five samples at each wake-up.
-- Such samples lack blocked time. About 20 times a second, at random intervals, the node observes whether the thread runs. The interval goes
-  to the sleeping stack, or to the running time, which the ring's samples share. So times are wall times, and a sample that the ring has dropped costs only precision.
+- Such samples lack blocked time. About 20 times a second, at random intervals, the node captures the thread if it is blocked. `schedstat` gives the exact
+  times that it ran, waited for a CPU and was blocked, and the samples of a state share that state's time. So a sample that the ring has dropped costs only precision.
+- A main thread on a futex continues in a runnable thread, or after a second without running in one that is drawn by its CPU time. A rank thus keeps one
+  timeline. Sampling all threads was not built: idle pools would dominate the profile, and ranks with more threads would seem to have more work.
 - Python's frames are not in a sample, and neither is a stack above 32 KiB. Those processes, and hosts without perf events, get an ordinary
   capture at each observation.
 - Frames are named at the read, by the session's resolver. The filter is an exact reduction, so the tree's shape changes no result.
 
-A known bias: time in the kernel or without a CPU is spread over the user-mode samples.
+A known bias: without the right to sample the kernel, time there is spread over the user-mode samples.
 
-## Stragglers
+## Stragglers, by thresholds
 
 Comparing compute frames would need to know which frames are work. The share of time inside communication calls needs only the existing
 list of such frames: the rank that the others wait for waits least. It is compared with the median, so that an idle manager does not make
@@ -30,7 +32,29 @@ The programs below were written with knowledge of these rules, so they are no bl
 (computing, sleeping, a deep stack), in an imbalanced LAMMPS box and in a PyTorch job with a slow loader, and nobody in the balanced MPI program. A balanced
 LAMMPS run on cores that compilers were also using named two ranks, whose pair forces took 70% of the time against 42%.
 
-## Measured
+## Stragglers, by a test
+
+The blind sets below showed two flaws. A preempted rank waits least without having more work. And the binomial error ignores that the load of a rank
+varies in time, which is the larger error.
+
+A node splits its profile into eight periods, and reports work, sleep, communication and CPU wait for each. The filter keeps the integer sums of a two-way
+analysis of variance, by rank and period. A rank is named if both of these hold against the median rank, by a t test:
+
+1. It has more work, without CPU waits. Bonferroni's correction keeps the error of the whole job at 1%. In a balanced job, preemption does not change the work.
+2. It waits less. Otherwise ranks that never synchronize would be accused for having a free core.
+
+A rank's most favorable period counts as its second, because among many ranks one pause is significant. Differences below 15% of the work are ignored:
+equal code on two cores can differ as much, and no test separates that.
+
+A sleep can be a poll or stand for work, so both readings are tried. A rank that sleeps instead of the others' work is a manager. The length of a sleep would
+separate more cases, but is a guess about intent.
+
+The test assumes that periods are independent and roughly normal. A load that moves between ranks more slowly than the profile lasts looks like a straggler, and was one
+for that time.
+
+`bench/profile/accuracy` has 11 programs with a straggler and 10 without. They were written with knowledge of the rule, so they are no blind test.
+
+## Measured with the thresholds
 
 - `bench/run profile` at 512,000 simulated ranks, three runs of five reads: p50 522-561 ms, worst 651-666 ms.
 - `bench/profile/run 16` on 32 idle cores: LAMMPS took 13.49, 13.74 and 13.54 s alone, and 14.27, 13.73 and 12.99 s with a profile of 12 s. The means differ by 0.5%,

@@ -3,8 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <array>
-#include <cmath>
 #include <map>
 #include <tuple>
 
@@ -14,14 +12,11 @@
 #include "base/common/text.h"
 #include "filter/builtin/builtin_filters.h"
 #include "filter/builtin/reduction.h"
+#include "filter/builtin/stragglers.h"
 
 namespace tgfs {
 namespace {
 
-constexpr uint32_t kWholePermille = 1000;
-constexpr size_t kMaxStragglerCount = 256;
-// By which a straggler waits less than the median member.
-constexpr double kMinWaitDifference = 0.08;
 // The text shows the frames that have this share of some member's time.
 constexpr double kMinShownShare = 0.02;
 // Keeps the sum over 2^24 members in range. It is about 6 days.
@@ -60,9 +55,7 @@ struct FrameNode {
 
 struct ProfileState {
   std::vector<FrameNode> nodes{1};  // The root has no frame. A parent precedes its children.
-  std::vector<std::pair<uint32_t, uint64_t>>
-      member_counts;                  // By the permille of their time in which they wait.
-  std::vector<Extreme> lowest_waits;  // In permille, sorted.
+  StragglerEvidence stragglers;
   uint64_t sample_count = 0;
   absl::flat_hash_map<std::pair<uint32_t, std::string>, uint32_t> indexes;  // Only those from `add_child`.
 
@@ -72,54 +65,16 @@ struct ProfileState {
     return position->second;
   }
 
-  void add_members(uint32_t permille, uint64_t count) {
-    auto position = std::ranges::lower_bound(member_counts, std::pair(permille, uint64_t{0}));
-    if (position == member_counts.end() || position->first != permille)
-      position = member_counts.insert(position, {permille, 0});
-    position->second += count;
-  }
-
-  void encode(ByteWriter& writer) const { writer.write(nodes, member_counts, lowest_waits, sample_count); }
+  void encode(ByteWriter& writer) const { writer.write(nodes, stragglers, sample_count); }
   void decode(ByteReader& reader) {
     nodes.clear();
-    reader.read(nodes, member_counts, lowest_waits, sample_count);
+    reader.read(nodes, stragglers, sample_count);
     if (nodes.empty()) throw DecodeError("the profile has no root");
     for (size_t index = 1; index < nodes.size(); ++index) {
       if (nodes[index].parent >= index) throw DecodeError("a frame precedes its caller");
     }
   }
 };
-
-struct Stragglers {
-  std::vector<MemberId> members;
-  double wait_share = 0;  // The lowest of any member.
-  double median_wait_share = 0;
-};
-
-// A member that the others wait for itself waits least. The difference must exceed the error of sampling,
-// which for the lowest of many members is several standard deviations.
-Stragglers find_stragglers(const ProfileState& state) {
-  const uint64_t member_count = state.nodes.front().member_count;
-  if (state.lowest_waits.empty() || member_count == 0) return {};
-  const auto to_share = [](uint64_t permille) { return static_cast<double>(permille) / kWholePermille; };
-  Stragglers stragglers{.wait_share = to_share(state.lowest_waits.front().value)};
-  uint64_t lower_count = 0;
-  for (const auto& [permille, count] : state.member_counts) {
-    if (std::exchange(lower_count, lower_count + count) <= member_count / 2)
-      stragglers.median_wait_share = to_share(permille);
-  }
-  const double median = stragglers.median_wait_share;
-  const double deviation =
-      std::sqrt(0.25 * static_cast<double>(member_count) / static_cast<double>(state.sample_count + 1));
-  const double deviation_count = 1.5 + std::sqrt(1.4 * static_cast<double>(std::bit_width(member_count)));
-  const double difference = median - stragglers.wait_share;
-  const double min_difference = std::max(kMinWaitDifference, deviation_count * deviation);
-  for (const auto& [permille, member] : state.lowest_waits) {
-    if (median - to_share(permille) >= std::max(min_difference, difference * 2 / 3))
-      stragglers.members.push_back(member);
-  }
-  return stragglers;
-}
 
 class ProfileRenderer {
  public:
@@ -145,11 +100,14 @@ class ProfileRenderer {
   }
 
   void render_json() {
-    const Stragglers stragglers = find_stragglers(state_);
+    const auto [stragglers, counts_sleep_as_wait, cpu_waiters, tested_count] =
+        state_.stragglers.find_stragglers();
     output_.append_formatted(
-        R"({{"stragglers": {{"members": "{}", "wait_share": {}, "median_wait_share": {}}}, "sum_us": {}, )"
-        R"("sample_count": {}, "frames": [)",
-        format_members(stragglers.members), stragglers.wait_share, stragglers.median_wait_share,
+        R"({{"stragglers": {{"members": "{}", "wait_share": {}, "median_wait_share": {}, "counts_sleep": {}, )"
+        R"("tested_count": {}}}, "cpu_waiters": {{"members": "{}", "share": {}, "median_share": {}}}, )"
+        R"("sum_us": {}, "sample_count": {}, "frames": [)",
+        format_members(stragglers.members), stragglers.share, stragglers.median_share, counts_sleep_as_wait,
+        tested_count, format_members(cpu_waiters.members), cpu_waiters.share, cpu_waiters.median_share,
         get_root().sum, state_.sample_count);
     size_t count = 0;
     visit_frames([&](const FrameNode& node, size_t depth) {
@@ -169,10 +127,10 @@ class ProfileRenderer {
   void render_text() {
     const FrameNode& root = get_root();
     if (root.sum == 0) return output_.append("no samples yet\n");
-    const Stragglers stragglers = find_stragglers(state_);
+    const Outliers stragglers = state_.stragglers.find_stragglers().stragglers;
     output_.append_formatted("stragglers: {}\nwait: {:.0f}% at least, {:.0f}% in the median\n\n",
                              stragglers.members.empty() ? "none" : format_members(stragglers.members),
-                             100 * stragglers.wait_share, 100 * stragglers.median_wait_share);
+                             100 * stragglers.share, 100 * stragglers.median_share);
     output_.append_formatted("{:>6}  {:<17}{:<17}frame\n", "mean", "  min (member)", "  max (member)");
     const auto to_percent = [&](uint64_t time) {
       return 100 * static_cast<double>(time) * static_cast<double>(root.member_count) /
@@ -229,8 +187,14 @@ struct ProfileReduction {
     std::vector<std::pair<std::string_view, uint64_t>> stacks;
     uint64_t sample_count = 0;
     uint64_t total_time = 0;
+    std::optional<evidence::TimeShares> shares;
     while (!content.empty()) {
       std::string_view line = take_line(content);
+      if (line.starts_with(evidence::kTimeSharesPrefix)) {
+        if (!(shares = evidence::parse_time_shares(line)))
+          return make_error(EINVAL, "filter=profile got the malformed line {:?}", line.substr(0, 200));
+        continue;
+      }
       if (consume_prefix(line, "# ")) {
         sample_count += parse_leading_number(line);
         continue;
@@ -244,26 +208,18 @@ struct ProfileReduction {
     }
     if (total_time == 0) return {};
     std::map<uint32_t, uint64_t> times{{0, total_time}};  // By node.
-    uint64_t wait_time = 0;
     for (const auto& [stack, time] : stacks) {
       uint32_t index = 0;
-      bool is_in_library = false;
       for (const std::string_view frame : split_fields(stack, ';')) {
         times[index = state.add_child(index, frame)] += time;
-        if (is_in_library || !is_communication_frame(frame)) continue;
-        is_in_library = true;
-        // A member that waits for its own device is working.
-        if (classify_device_frame(frame) == DeviceFrame::kNone) wait_time += time;
-        if (!keeps_library_frames) break;
+        if (!keeps_library_frames && is_communication_frame(frame)) break;
       }
       state.nodes[index].own_sum += time;
     }
     for (const auto& [index, time] : times)
       state.nodes[index].merge_times(
           {.member_count = 1, .sum = time, .min = {time, member}, .max = {time, member}});
-    const auto permille = static_cast<uint32_t>(wait_time * kWholePermille / total_time);
-    state.add_members(permille, 1);
-    state.lowest_waits.push_back({permille, member});
+    if (shares) state.stragglers.add_member(member, *shares);
     state.sample_count += sample_count;
     return {};
   }
@@ -275,19 +231,14 @@ struct ProfileReduction {
       if (index != 0) indexes[index] = state.add_child(indexes[node.parent], node.frame);
       state.nodes[indexes[index]].merge_times(node);
     }
-    for (const auto& [permille, count] : other.member_counts) state.add_members(permille, count);
-    state.lowest_waits.insert(state.lowest_waits.end(), other.lowest_waits.begin(), other.lowest_waits.end());
+    state.stragglers.merge(other.stragglers);
     state.sample_count += other.sample_count;
-    compact_state(state);
   }
 
-  static void compact_state(State& state) {
-    std::ranges::sort(state.lowest_waits);
-    state.lowest_waits.resize(std::min(state.lowest_waits.size(), kMaxStragglerCount));
-  }
+  static void compact_state(State& state) { state.stragglers.compact(); }
 
   static uint64_t count_state_bytes(const State& state) {
-    uint64_t byte_count = 0;
+    uint64_t byte_count = state.stragglers.count_bytes();
     for (const FrameNode& node : state.nodes) byte_count += 2 * (sizeof node + node.frame.size());
     return byte_count;
   }

@@ -9,6 +9,7 @@
 #include "base/common/lines.h"
 #include "base/common/parsing.h"
 #include "base/evidence/calls.h"
+#include "base/evidence/time_shares.h"
 
 namespace tgfs {
 namespace {
@@ -238,7 +239,14 @@ Bytes SimulatedProcess::read_profile() const {
   const Bytes stack = read_stack();
   std::string frames(trim_text(stack.view));
   std::ranges::replace(frames, '\n', ';');
-  return make_bytes(fmt::format("# 99 samples.\n{} 1000000\n", frames));
+  evidence::TimeShares shares{};
+  const bool is_waiting = std::ranges::any_of(split_fields(stack.view, '\n'), is_communication_frame);
+  for (auto& period : shares) {
+    period[static_cast<size_t>(is_waiting ? evidence::TimeUse::kCommunication : evidence::TimeUse::kWork)] =
+        evidence::kWholePermille;
+  }
+  return make_bytes(
+      fmt::format("# 99 samples.\n{}{} 1000000\n", evidence::format_time_shares(shares), frames));
 }
 
 Bytes SimulatedProcess::read_progress() const {

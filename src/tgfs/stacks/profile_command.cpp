@@ -31,39 +31,63 @@ struct ProfileOptions : Options {
 std::string find_excess_frame(const Json& profile, uint64_t rank_count, const std::string& stragglers) {
   RankNames names;
   const RangeSet straggler_ranks = names.parse_set(stragglers);
-  std::vector<std::pair<double, std::string>> candidates;  // Callers precede their callees.
+  using Candidate = std::pair<double, std::string>;
+  std::vector<Candidate> candidates;  // Callers precede their callees.
   double max_excess = 0;
   for (const Json& node : profile.at("frames")) {
-    if (!straggler_ranks.includes(names.parse_set(node.at("max_member")))) continue;
+    // A marker, such as the wait for a CPU, is no work.
+    const bool is_marker = node.at("depth") == 0 && node.at("own_us") == node.at("sum_us") &&
+                           node.at("frame").get<std::string>().starts_with('[');
+    if (is_marker || !straggler_ranks.includes(names.parse_set(node.at("max_member")))) continue;
     const double max_time = node.at("max_us");
     const double excess =
         max_time - (node.at("sum_us").get<double>() - max_time) / static_cast<double>(rank_count - 1);
     max_excess = std::max(max_excess, excess);
     candidates.emplace_back(excess, node.at("frame"));
   }
-  for (const auto& [excess, frame] : candidates) {
-    if (excess > 0.9 * max_excess) return frame;
-  }
-  return "";
+  std::erase_if(candidates,
+                [max_excess](const auto& candidate) { return candidate.first <= 0.9 * max_excess; });
+  // The function of an awaited thread says more than the wait for it.
+  const auto thread_start = std::ranges::find(candidates, "start_thread", &Candidate::second);
+  if (candidates.end() - thread_start > 1) return thread_start[1].second;
+  return candidates.empty() ? "" : candidates.front().second;
 }
 
-std::string summarize_profile(const Json& profile, uint64_t rank_count, client::File& file) {
+// `outliers` is `stragglers` or `cpu_waiters`.
+std::string describe_ranks(const Json& outliers) {
+  const std::string ranks = outliers.at("members");
+  const std::string nodes = outliers.at("nodes");
+  return fmt::format("rank{} {} on {}", ranks.find_first_of(",-") == std::string::npos ? "" : "s", ranks,
+                     nodes.empty() ? "an unknown host" : nodes);
+}
+
+std::string summarize_profile(const Json& profile, uint64_t rank_count) {
+  const auto get_percent = [](const Json& share) {
+    return fmt::format("{:.0f}%", 100 * share.get<double>());
+  };
   const Json& stragglers = profile.at("stragglers");
-  const std::string ranks = stragglers.at("members");
-  const double min_percent = 100 * stragglers.at("wait_share").get<double>();
-  const double median_percent = 100 * stragglers.at("median_wait_share").get<double>();
-  if (ranks.empty()) {
+  const Json& cpu_waiters = profile.at("cpu_waiters");
+  const std::string min_wait = get_percent(stragglers.at("wait_share"));
+  const std::string median_wait = get_percent(stragglers.at("median_wait_share"));
+  if (stragglers.at("tested_count") < 2) return "No rank is named: that needs the samples of at least two.";
+  if (cpu_waiters.at("members") != "") {
     return fmt::format(
-        "No rank stands out: the median rank spends {:.0f}% of its time in communication, and none less than "
-        "{:.0f}%.",
-        median_percent, min_percent);
+        "No rank has provably more work than the others. The wait for a CPU takes up to {} of the time of "
+        "{}, and "
+        "{} in the median rank.",
+        get_percent(cpu_waiters.at("share")), describe_ranks(cpu_waiters),
+        get_percent(cpu_waiters.at("median_share")));
   }
-  const std::string frame = find_excess_frame(profile, rank_count, ranks);
+  if (stragglers.at("members") == "") {
+    return fmt::format(
+        "No rank stands out beyond the variation over time: the median rank spends {} of its time in "
+        "communication, and none less than {}.",
+        median_wait, min_wait);
+  }
+  const std::string frame = find_excess_frame(profile, rank_count, stragglers.at("members"));
   return fmt::format(
-      "The others wait for rank{} {} on {}: {:.0f}% of the time is communication there, and {:.0f}% in the "
-      "median rank.{}",
-      ranks.find_first_of(",-") == std::string::npos ? "" : "s", ranks,
-      file.find_nodes(ranks).value_or("an unknown host"), min_percent, median_percent,
+      "The others wait for {}: {} of the time is communication{} there, and {} in the median rank.{}",
+      describe_ranks(stragglers), min_wait, stragglers.at("counts_sleep") ? " or sleep" : "", median_wait,
       frame.empty() ? "" : fmt::format(" The extra time is in {}.", frame));
 }
 
@@ -120,9 +144,11 @@ Result<ExitStatus> profile_job(client::Session& session, ProfileOptions options)
   uint64_t rank_count = 0;
   for (const NameRun& run : tools::parse_runs(report->get_members("ok"))) rank_count += run.count;
   if (profile.at("frames").empty()) return make_error(ENODATA, "no rank of the job {} has a sample", *job);
-  const std::string summary = summarize_profile(profile, rank_count, *file);
-  const std::string stragglers = profile.at("stragglers").at("members");
-  profile["stragglers"]["nodes"] = stragglers.empty() ? "" : file->find_nodes(stragglers).value_or("");
+  for (const char* key : {"stragglers", "cpu_waiters"}) {
+    const std::string ranks = profile.at(key).at("members");
+    profile[key]["nodes"] = ranks.empty() ? "" : file->find_nodes(ranks).value_or("");
+  }
+  const std::string summary = summarize_profile(profile, rank_count);
   report->document["job"] = *job;
   report->document["summary"] = summary;
   Status status = write_output(options.format == "json"     ? report->document.dump(2) + '\n'

@@ -14,6 +14,15 @@ from tgfs_testing.mpi import read_eu_stack, run_mpi_job
 from tgfs_testing.processes import run_in_pid_namespace, run_target
 
 
+def profile_until_named(session, *options):
+    """Return the first report that names a rank. On shared cores, a short profile can lack the evidence."""
+    for duration in ("4s", "12s", "36s"):
+        report = session.run_json("profile", "--duration", duration, "--format=json", "--timeout=60s", *options)
+        if report["result"]["stragglers"]["members"]:
+            break
+    return report
+
+
 @pytest.mark.parametrize(
     ("implementation", "work", "function"),
     [
@@ -30,17 +39,7 @@ def test_straggler_is_named_with_its_host_and_function(session, tmp_path, implem
     session.start(mount=False)
     with run_mpi_job(implementation, 3, program, [str(program), "1", work]) as job:
         wait_until(lambda: function in read_eu_stack(job.pids[1]), "the end of MPI_Init")
-        options = [
-            "--format",
-            "json",
-            "--folded",
-            folded_path,
-            "--flame-graph",
-            graph_path,
-            "--timeout",
-            "60s",
-        ]
-        report = session.run_json("profile", "--duration", "4s", *options)
+        report = profile_until_named(session, "--folded", folded_path, "--flame-graph", graph_path)
     profile = report["result"]
     assert report["status"] == "complete"
     assert (profile["stragglers"]["members"], profile["stragglers"]["nodes"]) == (
@@ -50,6 +49,20 @@ def test_straggler_is_named_with_its_host_and_function(session, tmp_path, implem
     assert f"The extra time is in {function}." in report["summary"]
     assert sum(int(line.rpartition(" ")[2]) for line in folded_path.open()) == profile["sum_us"]
     assert function in ElementTree.parse(graph_path).getroot().itertext()
+
+
+@pytest.mark.parametrize("mode", ["slow_poll", "slow_worker"])
+@run_in_pid_namespace
+def test_straggler_is_named_behind_a_poll_or_an_idle_main_thread(session, tmp_path, mode):
+    program = tmp_path / "imbalance"
+    source = Path(__file__).with_name("imbalance.c")
+    subprocess.run(["mpicc.mpich", "-O1", "-o", program, source, "-lm", "-pthread"], check=True)
+    session.start(mount=False)
+    with run_mpi_job("mpich", 3, program, [str(program), mode]):
+        wait_until(lambda: "run_steps" in session.run("stacks", "--threads", "--ranks=1", check=False).stdout)
+        report = profile_until_named(session)
+    assert report["result"]["stragglers"]["members"] == "1"
+    assert "compute" in [node["frame"] for node in report["result"]["frames"]]
 
 
 @run_in_pid_namespace

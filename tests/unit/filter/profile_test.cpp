@@ -2,30 +2,67 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "base/evidence/time_shares.h"
 #include "fixture.h"
 
 namespace tgfs {
 namespace {
 
-std::string make_profile(int wait_percent, int sample_count = 1000, std::string_view call = "PMPI_Barrier") {
-  return fmt::format("# {} samples.\nmain;{};poll {}\nmain;solve {}\n", sample_count, call, wait_percent,
-                     100 - wait_percent);
+// In percent of the time.
+struct Use {
+  int work = 0;
+  int sleep = 0;
+  int communication = 0;
+  int cpu_wait = 0;
+};
+
+// `get_use` takes the index of a period.
+std::string make_profile(const std::function<Use(size_t)>& get_use) {
+  evidence::TimeShares shares{};
+  for (size_t index = 0; index < shares.size(); ++index) {
+    const auto [work, sleep, communication, cpu_wait] = get_use(index);
+    std::ranges::transform(std::array{work, sleep, communication, cpu_wait}, shares[index].begin(),
+                           [](int percent) { return static_cast<uint16_t>(10 * percent); });
+  }
+  return fmt::format("{}main;PMPI_Barrier;poll {}\nmain;solve {}\n", evidence::format_time_shares(shares),
+                     get_use(0).communication, 100 - get_use(0).communication);
 }
 
-std::string find_stragglers(const std::vector<std::string>& profiles) {
-  return nlohmann::json::parse(render_members("profile", profiles)).at("stragglers").at("members");
+Use make_use(int wait_percent) { return {.work = 100 - wait_percent, .communication = wait_percent}; }
+
+std::string make_profile(int wait_percent) {
+  return make_profile([=](size_t /*period*/) { return make_use(wait_percent); });
 }
 
-std::string find_stragglers_by_wait(const std::vector<int>& wait_percents, int sample_count = 1000) {
+std::string find_stragglers(const std::vector<std::string>& profiles, const char* key = "stragglers") {
+  return nlohmann::json::parse(render_members("profile", profiles)).at(key).at("members");
+}
+
+std::string find_stragglers_by_use(const std::vector<Use>& uses, const char* key = "stragglers") {
   std::vector<std::string> profiles;
-  for (const int percent : wait_percents) profiles.push_back(make_profile(percent, sample_count));
-  return find_stragglers(profiles);
+  for (const Use& use : uses) profiles.push_back(make_profile([&](size_t /*period*/) { return use; }));
+  return find_stragglers(profiles, key);
+}
+
+std::string find_stragglers_by_wait(const std::vector<int>& wait_percents) {
+  std::vector<Use> uses;
+  std::ranges::transform(wait_percents, std::back_inserter(uses), make_use);
+  return find_stragglers_by_use(uses);
+}
+
+// Each period has the sampling error of 25 samples.
+std::vector<std::string> sample_profiles(size_t member_count, double wait_share, std::mt19937& random) {
+  std::binomial_distribution wait_count(25, wait_share);
+  std::vector<std::string> profiles(member_count);
+  for (std::string& profile : profiles)
+    profile = make_profile([&](size_t /*period*/) { return make_use(4 * wait_count(random)); });
+  return profiles;
 }
 
 TEST(Profile, HasEachFramesSumAndExtremes) {
   EXPECT_EQ(
       render_members("profile", {"a;b 3\na 1\n", "a;b 5\na;c 2\n"}),
-      R"({"stragglers": {"members": "", "wait_share": 0, "median_wait_share": 0}, "sum_us": 11, "sample_count": 0, "frames": [
+      R"({"stragglers": {"members": "", "wait_share": 0, "median_wait_share": 0, "counts_sleep": false, "tested_count": 0}, "cpu_waiters": {"members": "", "share": 0, "median_share": 0}, "sum_us": 11, "sample_count": 0, "frames": [
     {"frame": "a", "depth": 0, "count": 2, "sum_us": 11, "own_us": 1, "min_us": 4, "min_member": "0", "max_us": 7, "max_member": "1"},
     {"frame": "b", "depth": 1, "count": 2, "sum_us": 8, "own_us": 8, "min_us": 3, "min_member": "0", "max_us": 5, "max_member": "1"},
     {"frame": "c", "depth": 1, "count": 1, "sum_us": 2, "own_us": 2, "min_us": 0, "min_member": "", "max_us": 2, "max_member": "1"}]})");
@@ -46,21 +83,70 @@ TEST(Profile, StragglersWaitLessThanTheMedian) {
   EXPECT_EQ(find_stragglers_by_wait({60, 45, 1, 62, 58}), "2");
 }
 
-TEST(Profile, BalanceIdleManagerAndFewSamplesGiveNoStraggler) {
+TEST(Profile, SleepIsAWaitOrWork) {
+  const Use polling{.work = 50, .sleep = 50};
+  EXPECT_EQ(find_stragglers_by_use({polling, {.work = 100}, polling}), "1");
+  EXPECT_EQ(find_stragglers_by_use({make_use(50), make_use(50), {.work = 50, .sleep = 50}}), "2");
+  const Use sleeping{.sleep = 50, .communication = 50};
+  EXPECT_EQ(find_stragglers_by_use({{.sleep = 100}, sleeping, sleeping}), "0");
+}
+
+TEST(Profile, BalanceAndIdleMembersGiveNoStraggler) {
   EXPECT_EQ(find_stragglers_by_wait({20, 24, 19, 23}), "");
   EXPECT_EQ(find_stragglers_by_wait({95, 1, 2, 1}), "");
-  EXPECT_EQ(find_stragglers_by_wait({40, 41, 20, 39}, /*sample_count=*/20), "");
-  EXPECT_EQ(find_stragglers({make_profile(90, 1000, "cudaDeviceSynchronize"), make_profile(1)}), "");
+  EXPECT_EQ(find_stragglers_by_use({{.sleep = 100}, make_use(30), make_use(30)}), "");
+  const Use reading{.work = 10, .sleep = 90};
+  EXPECT_EQ(find_stragglers_by_use({make_use(60), reading, reading}), "");
+  EXPECT_EQ(find_stragglers({"main;solve 9\n", "main;PMPI_Barrier 9\n", "main;PMPI_Barrier 9\n"}), "");
+}
+
+TEST(Profile, LackOfACpuIsNoWork) {
+  const std::vector<Use> starved = {make_use(50), {.work = 50, .cpu_wait = 50}, make_use(50)};
+  EXPECT_EQ(find_stragglers_by_use(starved), "");
+  EXPECT_EQ(find_stragglers_by_use(starved, "cpu_waiters"), "1");
+  const Use independent{.work = 50, .cpu_wait = 50};
+  EXPECT_EQ(find_stragglers_by_use({independent, {.work = 100}, independent}), "");
+}
+
+TEST(Profile, OnePauseAndARotatingLoadGiveNoStraggler) {
+  const std::string waiting_once =
+      make_profile([](size_t period) { return make_use(period == 3 ? 100 : 0); });
+  std::vector<std::string> profiles(1000, waiting_once);
+  profiles[7] = make_profile(0);
+  EXPECT_EQ(find_stragglers(profiles), "");
+  profiles.resize(3);
+  for (size_t member = 0; member < profiles.size(); ++member)
+    profiles[member] = make_profile([&](size_t period) { return make_use(period / 3 == member ? 0 : 80); });
+  EXPECT_EQ(find_stragglers(profiles), "");
+}
+
+TEST(Profile, SamplingErrorNamesAMemberInAtMostOnePercentOfJobs) {
+  std::mt19937 random(43);
+  for (const size_t member_count : {2, 4, 16}) {
+    size_t error_count = 0;
+    for (int index = 0; index < 500; ++index)
+      error_count += find_stragglers(sample_profiles(member_count, 0.5, random)).empty() ? 0 : 1;
+    EXPECT_LE(error_count, 5) << member_count;
+  }
 }
 
 TEST(Profile, SamplingErrorOfManyEqualMembersGivesNoStraggler) {
   std::mt19937 random(43);
-  std::binomial_distribution wait_count(200, 0.5);
-  std::vector<int> percents(20000);
-  for (int& percent : percents) percent = wait_count(random) / 2;
-  EXPECT_EQ(find_stragglers_by_wait(percents, /*sample_count=*/200), "");
-  percents[12345] = 10;
-  EXPECT_EQ(find_stragglers_by_wait(percents, /*sample_count=*/200), "12345");
+  std::vector<std::string> profiles = sample_profiles(20000, 0.5, random);
+  EXPECT_EQ(find_stragglers(profiles), "");
+  profiles[12345] = sample_profiles(1, 0.1, random).front();
+  EXPECT_EQ(find_stragglers(profiles), "12345");
+}
+
+TEST(Profile, WaitForADeviceOrAClockIsWork) {
+  using enum evidence::TimeUse;
+  const auto classify = [](const std::vector<std::string>& frames) {
+    return evidence::classify_time_use(frames);
+  };
+  EXPECT_EQ(classify({"main", "cudaDeviceSynchronize", "sched_yield"}), kWork);
+  EXPECT_EQ(classify({"main", "PMPI_Wtime", "clock_gettime"}), kWork);
+  EXPECT_EQ(classify({"main", "PMPI_Barrier", "clock_nanosleep"}), kCommunication);
+  EXPECT_EQ(classify({"main", "usleep", "clock_nanosleep"}), kSleep);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "provider/process/profile/call_tree.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/common/lines.h"
 #include "provider/symbols/stack_text.h"
@@ -8,11 +9,25 @@
 namespace tgfs::process {
 namespace {
 
-// Beyond either, a stack ends at a known caller with kOmittedFrame. They bound a process's tree to about 2
+// Beyond either, a stack ends at a known caller with kOmittedFrame. They bound a process's tree to about 3
 // MB.
 constexpr size_t kMaxNodeCount = 4096;
 constexpr size_t kMaxDepth = 256;
 constexpr std::string_view kOmittedFrame = "[omitted frames]";
+constexpr std::string_view kUnsampledFrame = "[not sampled]";
+// A hypervisor's pauses count as blocked time, and must not all go to the stack of one stray sample.
+constexpr double kMaxBlockedTimePerWeight = 2;
+
+double to_seconds(Duration time) { return std::chrono::duration<double>(time).count(); }
+
+Duration get_total_time(const IntervalTimes& times) {
+  return times.running + times.blocked + times.cpu_wait + times.unsampled;
+}
+
+IntervalTimes add_times(const IntervalTimes& first, const IntervalTimes& second) {
+  return {first.running + second.running, first.blocked + second.blocked, first.cpu_wait + second.cpu_wait,
+          first.unsampled + second.unsampled};
+}
 
 }  // namespace
 
@@ -25,50 +40,109 @@ uint32_t CallTree::add_frame(uint32_t parent, const unwind::Frame& frame) {
   return indexes_[std::move(key)] = nodes_.size() - 1;
 }
 
-CallTree::Node& CallTree::add_stack(const unwind::Stack& stack) {
+uint32_t CallTree::add_stack(const unwind::Stack& stack) {
   uint32_t index = stack.is_complete && !stack.frames.empty() ? 0 : add_frame(0, {.text = "[truncated]"});
   for (size_t depth = 0; depth < stack.frames.size(); ++depth) {
     const uint32_t child = depth < kMaxDepth ? add_frame(index, stack.frames[depth]) : 0;
-    if (child == 0) return nodes_[add_frame(index, {.text = std::string(kOmittedFrame)})];
+    if (child == 0) return add_frame(index, {.text = std::string(kOmittedFrame)});
     index = child;
   }
-  return nodes_[index];
+  return index;
 }
 
-void CallTree::add_time(const unwind::Stack& stack, Duration time) {
-  add_stack(stack).time += time;
-  other_time_ += time;
+void CallTree::add_sample(ThreadState state, const unwind::Stack& stack, Duration weight) {
+  std::vector<Weights>& weights = nodes_[add_stack(stack)].weights;
+  weights.resize(kSlotCount);
+  weights[get_slot_index()][static_cast<size_t>(state)] += static_cast<float>(to_seconds(weight));
+  ++sample_count_;
 }
 
-void CallTree::add_running_sample(const unwind::Stack& stack) {
-  ++add_stack(stack).running_sample_count;
-  ++running_sample_count_;
+void CallTree::finish_interval(const IntervalTimes& times) {
+  slots_[get_slot_index()] = add_times(slots_[get_slot_index()], times);
+  elapsed_time_ += get_total_time(times);
+  while (get_slot_index() >= kSlotCount) merge_slots();
+}
+
+void CallTree::merge_slots() {
+  slot_duration_ *= 2;
+  const auto merge_pairs = [](auto& slots, auto add) {
+    for (size_t index = 0; index < slots.size(); ++index)
+      slots[index] = 2 * index < slots.size() ? add(slots[2 * index], slots[2 * index + 1])
+                                              : std::decay_t<decltype(slots[0])>();
+  };
+  merge_pairs(slots_, add_times);
+  for (Node& node : nodes_) {
+    merge_pairs(node.weights, [](const Weights& first, const Weights& second) {
+      return Weights{first[0] + second[0], first[1] + second[1]};
+    });
+  }
+}
+
+CallTree::Period CallTree::summarize_period(size_t begin_slot, size_t end_slot) const {
+  const IntervalTimes times =
+      std::accumulate(slots_.begin() + begin_slot, slots_.begin() + end_slot, IntervalTimes(), add_times);
+  Period period{std::vector<double>(nodes_.size()), std::max(to_seconds(times.cpu_wait), 0.0)};
+  double assigned_time = period.cpu_wait_time;
+  for (const ThreadState state : {ThreadState::kRunning, ThreadState::kBlocked}) {
+    std::vector<double> weights(nodes_.size());
+    for (size_t index = 0; index < nodes_.size(); ++index) {
+      for (size_t slot = begin_slot; slot < std::min(end_slot, nodes_[index].weights.size()); ++slot)
+        weights[index] += nodes_[index].weights[slot][static_cast<size_t>(state)];
+    }
+    const double total_weight = std::accumulate(weights.begin(), weights.end(), 0.0);
+    if (total_weight <= 0) continue;
+    const double time = state == ThreadState::kRunning ? to_seconds(times.running)
+                                                       : std::clamp(to_seconds(times.blocked), 0.0,
+                                                                    kMaxBlockedTimePerWeight * total_weight);
+    for (size_t index = 0; index < nodes_.size(); ++index)
+      period.node_times[index] += time * weights[index] / total_weight;
+    assigned_time += time;
+  }
+  period.total_time = std::max(to_seconds(get_total_time(times)), assigned_time);
+  return period;
 }
 
 std::string CallTree::format_profile(QueryContext& queries) const {
-  const auto to_microseconds = [](Duration time) { return time / std::chrono::microseconds(1); };
   std::vector<std::string> names(nodes_.size());
+  std::vector<evidence::TimeUse> uses(nodes_.size());
+  const Period whole = summarize_period(0, kSlotCount);
   // Functions that differ only in their addresses share a line.
-  std::map<std::string, Duration> times;
-  if (running_sample_count_ == 0) times["[running, without a sample]"] = running_time_;
+  std::map<std::string, double> times{{std::string(kCpuWaitFrame), whole.cpu_wait_time}};
+  double unsampled_time = whole.total_time - whole.cpu_wait_time;
   for (size_t index = 1; index < nodes_.size(); ++index) {
-    const Node& node = nodes_[index];
-    symbols::append_frame(names[index], node.frame, symbols::FrameStyle::kFunction, "", queries);
+    symbols::append_frame(names[index], nodes_[index].frame, symbols::FrameStyle::kFunction, "", queries);
     names[index] = trim_text(names[index]);
     std::ranges::replace(names[index], ';', ':');
-    if (node.time == Duration() && node.running_sample_count == 0) continue;
-    std::vector<std::string_view> frames;
-    for (size_t caller = index; caller != 0; caller = nodes_[caller].parent)
-      frames.emplace_back(names[caller]);
-    times[fmt::to_string(fmt::join(frames.rbegin(), frames.rend(), ";"))] +=
-        node.time + running_time_ / std::max<int64_t>(running_sample_count_, 1) * node.running_sample_count;
+    if (nodes_[index].weights.empty()) continue;
+    std::vector<std::string> frames;
+    for (size_t caller = index; caller != 0; caller = nodes_[caller].parent) frames.push_back(names[caller]);
+    std::ranges::reverse(frames);
+    uses[index] =
+        names[index] == kCpuWaitFrame ? evidence::TimeUse::kCpuWait : evidence::classify_time_use(frames);
+    times[fmt::to_string(fmt::join(frames, ";"))] += whole.node_times[index];
+    unsampled_time -= whole.node_times[index];
   }
-  // The rarer observations limit the precision unless the thread has nearly always run.
-  const bool has_always_run = other_time_ < running_time_ / 20;
-  std::string text =
-      fmt::format("# {} samples.\n", has_always_run ? running_sample_count_ : observation_count_);
+  times[std::string(kUnsampledFrame)] = unsampled_time;
+
+  std::string text = fmt::format("# {} samples.\n", sample_count_);
+  if (const size_t slot_count = get_slot_index(); slot_count >= evidence::kPeriodCount) {
+    evidence::TimeShares shares{};
+    for (size_t index = 0; index < shares.size(); ++index) {
+      const Period period =
+          summarize_period(index * slot_count / shares.size(), (index + 1) * slot_count / shares.size());
+      std::array<double, evidence::kTimeUseCount> use_times{};
+      use_times[static_cast<size_t>(evidence::TimeUse::kCpuWait)] = period.cpu_wait_time;
+      for (size_t node = 1; node < nodes_.size(); ++node)
+        use_times[static_cast<size_t>(uses[node])] += period.node_times[node];
+      for (size_t use = 0; use < use_times.size() && period.total_time > 0; ++use)
+        shares[index][use] =
+            static_cast<uint16_t>(evidence::kWholePermille * use_times[use] / period.total_time);
+    }
+    text += evidence::format_time_shares(shares);
+  }
   for (const auto& [stack, time] : times) {
-    if (to_microseconds(time) > 0) text += fmt::format("{} {}\n", stack, to_microseconds(time));
+    if (const auto microseconds = static_cast<int64_t>(time * 1e6); microseconds > 0)
+      text += fmt::format("{} {}\n", stack, microseconds);
   }
   return text;
 }

@@ -3,43 +3,67 @@
 
 #include <map>
 
+#include "base/common/time.h"
+#include "base/evidence/time_shares.h"
 #include "provider/entry/file_query.h"
 #include "provider/unwind/stack.h"
 
 namespace tgfs::process {
 
+inline constexpr std::string_view kCpuWaitFrame = "[waiting for a CPU]";
+
+enum class ThreadState : uint8_t { kRunning, kBlocked };
+
+// How a thread has spent one interval, by the scheduler's counters. A counter can lag, so a single value may
+// be negative.
+struct IntervalTimes {
+  Duration running{};
+  Duration blocked{};
+  Duration cpu_wait{};
+  Duration unsampled{};
+};
+
+// The samples of each state share that state's time, in each period of evidence::TimeShares.
 class CallTree {
  public:
-  void add_time(const unwind::Stack& stack, Duration time);
-  // These two add time in which the thread ran, and a sample of such time. The samples share that time
-  // equally.
-  void add_running_time(Duration time) { running_time_ += time; }
-  void add_running_sample(const unwind::Stack& stack);
-  // Counts the observations of whether the thread runs.
-  void add_observation() { ++observation_count_; }
+  // Adds a sample to the next interval. `weight` is the time for which it stands.
+  void add_sample(ThreadState state, const unwind::Stack& stack, Duration weight);
+  void finish_interval(const IntervalTimes& times);
 
   // Returns the content of `profile`.
   std::string format_profile(QueryContext& queries) const;
 
  private:
+  // When the slots are full, pairs of them merge, so a period has at least two.
+  static constexpr size_t kSlotCount = 4 * evidence::kPeriodCount;
+  using Weights = std::array<float, 2>;  // In seconds, by ThreadState.
+
   struct Node {
     uint32_t parent = 0;
     unwind::Frame frame;
-    Duration time{};  // Of the stacks that end here, as is `running_sample_count`.
-    uint64_t running_sample_count = 0;
+    std::vector<Weights> weights;  // Of the stacks that end here, by slot. Empty without any.
+  };
+  // In seconds.
+  struct Period {
+    std::vector<double> node_times;  // Of each node's own stack.
+    double cpu_wait_time = 0;
+    double total_time = 0;  // Includes the time without a sample.
   };
   // The parent, and the function's file and address, or else its text.
   using Key = std::tuple<uint32_t, const unwind::CodeFile*, uint64_t, std::string>;
 
   uint32_t add_frame(uint32_t parent, const unwind::Frame& frame);
-  Node& add_stack(const unwind::Stack& stack);
+  uint32_t add_stack(const unwind::Stack& stack);
+  size_t get_slot_index() const { return elapsed_time_ / slot_duration_; }
+  void merge_slots();
+  Period summarize_period(size_t begin_slot, size_t end_slot) const;
 
   std::vector<Node> nodes_{1};  // The root has no frame. A parent precedes its children.
   std::map<Key, uint32_t> indexes_;
-  Duration running_time_{};
-  Duration other_time_{};
-  uint64_t running_sample_count_ = 0;
-  uint64_t observation_count_ = 0;
+  std::array<IntervalTimes, kSlotCount> slots_{};
+  Duration slot_duration_ = std::chrono::milliseconds(75);
+  Duration elapsed_time_{};
+  uint64_t sample_count_ = 0;
 };
 
 }  // namespace tgfs::process

@@ -1,10 +1,13 @@
 #include "provider/process/profile/profiler.h"
 
+#include <sys/syscall.h>
+
 #include <random>
 #include <thread>
 
 #include "provider/process/capture/python_capture.h"
 #include "provider/process/profile/sample_ring.h"
+#include "provider/process/profile/thread_chooser.h"
 
 namespace tgfs::process {
 
@@ -28,11 +31,14 @@ constexpr Duration kMaxInterval = 70ms;
 // A longer interval was a pause of the node server, or a blocked read. No sample stands for it.
 constexpr Duration kMaxSampledTime = 500ms;
 constexpr Duration kCaptureTimeout = 1s;
+// A main thread that has not run for this long has left its work to other threads.
+constexpr Duration kDormantTime = 1s;
+constexpr std::string_view kThreadFrame = "[thread]";
 // The ring is given up once this many samples, and a tenth of all, have lacked the outer frames.
 constexpr uint64_t kMinTruncatedCount = 5;
 
-// Observes at about 20 Hz whether the thread runs. The time of a blocked thread goes to its stack, and the
-// rest to the samples of the ring. Without a ring, each observation captures the stack as a read does.
+// Observes the main thread at about 20 Hz. The stack of a blocked thread is captured, and a running one has
+// the samples of the ring. Without a ring, each observation captures the stack as a read does.
 class Sampler {
  public:
   Sampler(ProcessPointer process, std::shared_ptr<ModuleCache> modules,
@@ -40,69 +46,102 @@ class Sampler {
       : process_(std::move(process)), modules_(std::move(modules)), state_(std::move(state)) {}
 
   void run() {
-    std::minstd_rand random(process_->get_pid());
     std::uniform_int_distribution interval(kMinInterval.count(), kMaxInterval.count());
+    ThreadTimes previous_times = read_thread_times(*process_, process_->get_pid());
     for (TimePoint previous_time = Clock::now();;) {
-      std::this_thread::sleep_for(Duration(interval(random)));
+      std::this_thread::sleep_for(Duration(interval(random_)));
       if (state_->is_closed || process_->has_exited()) return;
       const TimePoint now = Clock::now();
       const Duration time = now - std::exchange(previous_time, now);
-      const Status status = observe_thread(std::min(time, kMaxSampledTime));
+      // First, because this thread may have taken the CPU of the sampled one, or of one that it waits for.
+      const std::optional<BlockedContext> context = read_blocked_context(*process_, process_->get_pid());
+      const ThreadTimes times = read_thread_times(*process_, process_->get_pid());
+      const ThreadTimes change = times - std::exchange(previous_times, times);
+      if (change.running < Duration()) return;  // The thread has exited.
+      if (change.running > Duration()) last_run_time_ = now;
+      const Status status = observe_thread(context, std::min(time, kMaxSampledTime));
       const std::lock_guard lock(state_->mutex);
+      if (!status && status.error().code == ESRCH) continue;
       state_->has_sample |= status.has_value();
-      if (status) {
-        state_->tree.add_observation();
-      } else if (status.error().code != ESRCH) {
-        state_->last_error = status.error();
-      }
-      const Duration unsampled_time = status ? time - std::min(time, kMaxSampledTime) : time;
-      if (unsampled_time > Duration() && (status || status.error().code != ESRCH))
-        state_->tree.add_time({.frames = {{.text = "[not sampled]"}}, .is_complete = true}, unsampled_time);
+      if (!status) state_->last_error = status.error();
+      const Duration blocked_time = time - change.running - change.cpu_wait;
+      state_->tree.finish_interval(status && time <= kMaxSampledTime
+                                       ? IntervalTimes{change.running, blocked_time, change.cpu_wait}
+                                       : IntervalTimes{.unsampled = time});
     }
   }
 
  private:
-  Status observe_thread(Duration time) {
-    const pid_t pid = process_->get_pid();
-    // First, because this thread may have taken the CPU of the sampled one, or of one that it waits for.
-    const bool is_running = ring_ && !read_blocked_context(*process_, pid);
+  Status observe_thread(const std::optional<BlockedContext>& context, Duration time) {
+    const bool is_sampled = ring_ && !context;
     auto address_space = open_address_space(*process_, *modules_);
     if (!address_space) return forward_error(address_space);
-    if (ring_) ring_->take_samples([&](SampledStack& sample) { add_sample(sample, *address_space); });
+    if (ring_) ring_->take_samples([&](SampledStack& sample) { add_ring_sample(sample, *address_space); });
     PythonCapture python(*address_space);
     // Python's frames are on the heap, which a sample lacks.
     const bool needs_captures = python.get_installation() || (truncated_count_ >= kMinTruncatedCount &&
                                                               truncated_count_ > sample_count_ / 10);
     if (needs_captures) ring_.reset();
     if (!needs_captures && !std::exchange(has_tried_ring_, true))
-      ring_ = SampleRing::create(pid, kSamplePeriod);
-    if (is_running) {
-      const std::lock_guard lock(state_->mutex);
-      state_->tree.add_running_time(time);
-      return {};
-    }
-    const CaptureOptions options{.deadline = Clock::now() + kCaptureTimeout};
-    auto threads = python.get_installation()
-                       ? python.capture_threads(ThreadSelection::kMain, {}, {}, options)
-                       : capture_threads(*address_space, ThreadSelection::kMain, {}, options);
-    if (!threads) return forward_error(threads);
-    python.insert_frames(threads->front());
+      ring_ = SampleRing::create(process_->get_pid(), kSamplePeriod);
+    if (is_sampled) return {};
+    Result<CapturedThread> main_thread = capture_thread(*address_space, python, std::nullopt);
+    if (!main_thread) return forward_error(main_thread);
+    const std::optional<BlockedContext>& captured_context = main_thread->snapshot.blocked_context;
+    if (captured_context && captured_context->system_call == SYS_futex)
+      time = append_awaited_thread(*address_space, python, main_thread->stack, time);
+    // Each state has its exact time, so a thread that has woken meanwhile is no sample of the blocked one.
     const std::lock_guard lock(state_->mutex);
-    state_->tree.add_time(threads->front().stack, time);
+    if (captured_context || !ring_)
+      state_->tree.add_sample(captured_context ? ThreadState::kBlocked : ThreadState::kRunning,
+                              main_thread->stack, time);
     return {};
   }
 
-  void add_sample(SampledStack& sample, AddressSpace& address_space) {
+  static Result<CapturedThread> capture_thread(AddressSpace& address_space, PythonCapture& python,
+                                               std::optional<pid_t> thread_id) {
+    const CaptureOptions options{.thread_id = thread_id, .deadline = Clock::now() + kCaptureTimeout};
+    auto threads = python.get_installation()
+                       ? python.capture_threads(ThreadSelection::kMain, {}, {}, options)
+                       : capture_threads(address_space, ThreadSelection::kMain, {}, options);
+    if (!threads) return forward_error(threads);
+    python.insert_frames(threads->front());
+    return std::move(threads->front());
+  }
+
+  // Returns the part of `time` in which that thread had a CPU or needed none.
+  Duration append_awaited_thread(AddressSpace& address_space, PythonCapture& python, unwind::Stack& stack,
+                                 Duration time) {
+    const std::optional<AwaitedThread> awaited =
+        thread_chooser_.choose_thread(*process_, Clock::now() - last_run_time_ > kDormantTime, random_);
+    const Result<CapturedThread> thread =
+        awaited ? capture_thread(address_space, python, awaited->id) : make_error(ESRCH, "no thread");
+    if (!thread) return time;
+    stack.frames.push_back({.text = std::string(kThreadFrame)});
+    stack.frames.insert(stack.frames.end(), thread->stack.frames.begin(), thread->stack.frames.end());
+    if (thread->snapshot.blocked_context) return time;
+    const auto cpu_wait = std::chrono::duration_cast<Duration>(time * awaited->cpu_wait_share);
+    const std::lock_guard lock(state_->mutex);
+    state_->tree.add_sample(ThreadState::kBlocked,
+                            {.frames = {{.text = std::string(kCpuWaitFrame)}}, .is_complete = true},
+                            cpu_wait);
+    return time - cpu_wait;
+  }
+
+  void add_ring_sample(SampledStack& sample, AddressSpace& address_space) {
     const unwind::Stack stack = unwind::unwind_stack(sample.registers, sample, address_space);
     ++sample_count_;
     truncated_count_ += sample.has_missed && !stack.is_complete ? 1 : 0;
     const std::lock_guard lock(state_->mutex);
-    state_->tree.add_running_sample(stack);
+    state_->tree.add_sample(ThreadState::kRunning, stack, kSamplePeriod);
   }
 
   const ProcessPointer process_;
   const std::shared_ptr<ModuleCache> modules_;
   const std::shared_ptr<Profiler::SharedState> state_;
+  std::minstd_rand random_{static_cast<uint32_t>(process_->get_pid())};
+  ThreadChooser thread_chooser_;
+  TimePoint last_run_time_;  // Of the main thread.
   std::unique_ptr<SampleRing> ring_;
   bool has_tried_ring_ = false;
   uint64_t sample_count_ = 0;

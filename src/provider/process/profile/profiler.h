@@ -1,4 +1,5 @@
-// Samples the main thread of a process for as long as its `profile` is open. See journal/profiles.md.
+// Samples the main thread of a process, or the thread that it waits for, for as long as its `profile` is
+// open. See journal/profiles.md.
 #pragma once
 
 #include "provider/process/capture/target.h"

@@ -39,10 +39,14 @@ std::unique_ptr<SampleRing> SampleRing::create(pid_t thread_id, Duration period)
   attributes.sample_type = PERF_SAMPLE_REGS_USER | PERF_SAMPLE_STACK_USER;
   attributes.sample_regs_user = arch::get_sampled_register_mask();
   attributes.sample_stack_user = kStackBytes;
-  attributes.exclude_kernel = 1;
   attributes.exclude_hv = 1;
-  FileDescriptor event(
-      static_cast<int>(syscall(SYS_perf_event_open, &attributes, thread_id, -1, -1, PERF_FLAG_FD_CLOEXEC)));
+  FileDescriptor event;
+  for (const int excludes_kernel : {0, 1}) {
+    attributes.exclude_kernel = excludes_kernel;
+    event.reset(
+        static_cast<int>(syscall(SYS_perf_event_open, &attributes, thread_id, -1, -1, PERF_FLAG_FD_CLOEXEC)));
+    if (event) break;
+  }
   void* mapping = mmap(nullptr, get_mapping_size(), PROT_READ | PROT_WRITE, MAP_SHARED, event.get(), 0);
   if (mapping == MAP_FAILED) return nullptr;
   return std::make_unique<SampleRing>(std::move(event), static_cast<perf_event_mmap_page*>(mapping));

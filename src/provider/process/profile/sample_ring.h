@@ -25,8 +25,8 @@ class SampledStack final : public unwind::Memory {
 
 class SampleRing {
  public:
-  // Takes a sample for each `period` of the thread's CPU time that ends in user mode. Returns null if the
-  // kernel refuses, or the user has no lockable memory left.
+  // Takes a sample for each `period` of the thread's CPU time, or without the right to sample the kernel, for
+  // each that ends in user mode. Returns null if the kernel refuses, or the user has no lockable memory left.
   static std::unique_ptr<SampleRing> create(pid_t thread_id, Duration period);
 
   SampleRing(FileDescriptor event, perf_event_mmap_page* ring) : event_(std::move(event)), ring_(ring) {}

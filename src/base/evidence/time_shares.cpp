@@ -1,0 +1,46 @@
+#include "base/evidence/time_shares.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "base/common/parsing.h"
+#include "base/evidence/calls.h"
+
+namespace tgfs::evidence {
+
+TimeUse classify_time_use(std::span<const std::string> frames) {
+  if (const std::optional<Call> call = find_waiting_call(frames))
+    return call->awaits_device ? TimeUse::kWork : TimeUse::kCommunication;
+  const bool is_sleep = std::ranges::any_of(frames, [](const std::string& frame) {
+    return frame.find("nanosleep") != std::string::npos || frame.find("sched_yield") != std::string::npos;
+  });
+  return is_sleep ? TimeUse::kSleep : TimeUse::kWork;
+}
+
+std::string format_time_shares(const TimeShares& shares) {
+  std::string line(kTimeSharesPrefix);
+  for (const auto& period : shares) {
+    for (size_t index = 0; index < period.size(); ++index)
+      line.append(1, index == 0 ? ' ' : '/').append(fmt::format_int(period[index]).c_str());
+  }
+  return line + '\n';
+}
+
+std::optional<TimeShares> parse_time_shares(std::string_view line) {
+  TimeShares shares{};
+  if (!consume_prefix(line, kTimeSharesPrefix)) return std::nullopt;
+  for (auto& period : shares) {
+    uint32_t sum = 0;
+    for (size_t index = 0; index < period.size(); ++index) {
+      if (!consume_prefix(line, index == 0 ? " " : "/")) return std::nullopt;
+      const auto [end, error] = std::from_chars(line.begin(), line.end(), period[index]);
+      if (error != std::errc() || (sum += period[index]) > kWholePermille) return std::nullopt;
+      line.remove_prefix(end - line.begin());
+    }
+  }
+  return line.empty() ? std::optional(shares) : std::nullopt;
+}
+
+}  // namespace tgfs::evidence

@@ -1,0 +1,37 @@
+// The line of the file `profile` from which the filter `profile` finds the stragglers.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+namespace tgfs::evidence {
+
+enum class TimeUse : uint8_t {
+  kWork,           // Also I/O, and a wait for a device or for a thread of the process.
+  kSleep,          // It can stand for work, or be part of a poll.
+  kCommunication,  // A call that waits for other ranks.
+  kCpuWait,        // The thread is runnable, and has no CPU.
+};
+inline constexpr size_t kTimeUseCount = 4;
+
+// A profile is split into this many periods of equal length, whose differences give the error of their mean.
+inline constexpr size_t kPeriodCount = 8;
+inline constexpr uint16_t kWholePermille = 1000;
+
+// By period and then by TimeUse, in permille of the period. The rest was not sampled.
+using TimeShares = std::array<std::array<uint16_t, kTimeUseCount>, kPeriodCount>;
+
+inline constexpr std::string_view kTimeSharesPrefix = "# shares:";
+
+// Never returns kCpuWait. `frames` are the names of a stack, outermost first.
+TimeUse classify_time_use(std::span<const std::string> frames);
+
+// The line has the prefix, and ` WORK/SLEEP/COMMUNICATION/CPU_WAIT` for each period.
+std::string format_time_shares(const TimeShares& shares);
+std::optional<TimeShares> parse_time_shares(std::string_view line);
+
+}  // namespace tgfs::evidence

@@ -1,0 +1,259 @@
+#include "filter/builtin/stragglers.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+namespace tgfs {
+namespace {
+
+using evidence::kPeriodCount;
+using evidence::kWholePermille;
+
+// Of naming any member of a job whose members are alike. Each of the two readings of a sleep has half.
+constexpr double kErrorProbability = 0.01;
+// Smaller differences can be significant, but equal code on two cores differs as much.
+constexpr double kMinWaitDifference = 50;  // Permille.
+constexpr double kMinWorkRatio = 1.15;
+constexpr double kMinCpuWaitRatio = 2;
+
+template <typename Values>
+double compute_sum(const Values& values) {
+  return std::accumulate(values.begin(), values.end(), 0.0);
+}
+
+// Returns the upper tail of Student's t distribution, by Wallace's approximation (1959).
+double compute_tail_probability(double t_value, double freedom) {
+  const double z_value =
+      (8 * freedom + 1) / (8 * freedom + 3) * std::sqrt(freedom * std::log1p(t_value * t_value / freedom));
+  return t_value <= 0 ? 1 : std::erfc(z_value / std::sqrt(2.0)) / 2;
+}
+
+}  // namespace
+
+// Compares members with the median member, in one metric. `sign` is 1 to test for higher values, or else -1.
+class StragglerEvidence::Comparison {
+ public:
+  Comparison(const StragglerEvidence& evidence, Metric metric, int sign)
+      : moments_(evidence.moments_[metric]),
+        member_count_(static_cast<double>(evidence.member_count_)),
+        metric_(metric),
+        sign_(sign) {
+    // Of two middle members, the one that is further from the outliers, which may be half of all.
+    const uint64_t median_index = (evidence.member_count_ - (sign > 0 ? 1 : 0)) / 2;
+    uint64_t lower_count = 0;
+    for (const auto& [mean, count] : moments_.counts) {
+      if (std::exchange(lower_count, lower_count + count) <= median_index) median_ = mean;
+    }
+    // The residuals exclude what is constant in a member, and what all members share in a period.
+    const double total = compute_sum(moments_.period_sums);
+    double residual = static_cast<double>(moments_.square_sum) +
+                      total * total / (member_count_ * kPeriodCount) -
+                      static_cast<double>(moments_.member_square_sum) / kPeriodCount;
+    for (const uint64_t sum : moments_.period_sums)
+      residual -= std::pow(static_cast<double>(sum), 2) / member_count_;
+    // A share has been rounded, and the median has an error too.
+    const double variance = std::max(residual / get_freedom(), 1.0);
+    standard_error_ = std::sqrt(variance / kPeriodCount * (1 + 2 / member_count_));
+  }
+
+  double get_median() const { return median_; }
+  double get_mean(const Candidate& candidate) const {
+    return compute_sum(get_series(candidate.shares, metric_)) / kPeriodCount;
+  }
+  double get_excess(const Candidate& candidate) const { return sign_ * (get_mean(candidate) - median_); }
+
+  // The period that favors the difference most counts as the second such, so that one pause is no evidence.
+  double get_lasting_excess(const Candidate& candidate) const {
+    const Series series = get_series(candidate.shares, metric_);
+    std::array<double, kPeriodCount> excesses{};
+    for (size_t index = 0; index < kPeriodCount; ++index) {
+      const double others = static_cast<double>(moments_.period_sums[index]) - series[index];
+      excesses[index] = sign_ * (series[index] - others / (member_count_ - 1));
+    }
+    std::ranges::sort(excesses, std::greater());
+    return get_excess(candidate) - (excesses[0] - excesses[1]) / kPeriodCount;
+  }
+
+  bool is_significant(const Candidate& candidate, double probability) const {
+    return compute_tail_probability(get_lasting_excess(candidate) / standard_error_, get_freedom()) <
+           probability;
+  }
+
+ private:
+  double get_freedom() const { return (member_count_ - 1) * (kPeriodCount - 1); }
+
+  const Moments& moments_;
+  double member_count_;
+  Metric metric_;
+  int sign_;
+  double median_ = 0;
+  double standard_error_ = 0;
+};
+
+StragglerEvidence::Series StragglerEvidence::get_series(const evidence::TimeShares& shares, Metric metric) {
+  Series series{};
+  for (size_t index = 0; index < kPeriodCount; ++index) {
+    const auto [work, sleep, communication, cpu_wait] = shares[index];
+    const uint32_t own_time = std::max(work + sleep + communication, 1);
+    series[index] = std::array<uint32_t, kMetricCount>{
+        work, uint32_t{work} + sleep, communication * uint32_t{kWholePermille} / own_time,
+        (uint32_t{communication} + sleep) * kWholePermille / own_time, cpu_wait}[metric];
+  }
+  return series;
+}
+
+void StragglerEvidence::Moments::add_count(uint32_t mean, uint64_t count) {
+  auto position = std::ranges::lower_bound(counts, std::pair(mean, uint64_t{0}));
+  if (position == counts.end() || position->first != mean) position = counts.insert(position, {mean, 0});
+  position->second += count;
+}
+
+void StragglerEvidence::add_member(MemberId member, const evidence::TimeShares& shares) {
+  ++member_count_;
+  candidates_.push_back({member, shares});
+  for (size_t metric = 0; metric < kMetricCount; ++metric) {
+    Moments& moments = moments_[metric];
+    const Series series = get_series(shares, static_cast<Metric>(metric));
+    uint64_t sum = 0;
+    for (size_t index = 0; index < kPeriodCount; ++index) {
+      sum += series[index];
+      moments.period_sums[index] += series[index];
+      moments.square_sum += uint64_t{series[index]} * series[index];
+    }
+    moments.member_square_sum += sum * sum;
+    moments.add_count((sum + kPeriodCount / 2) / kPeriodCount, 1);
+  }
+}
+
+void StragglerEvidence::merge(const StragglerEvidence& other) {
+  member_count_ += other.member_count_;
+  candidates_.insert(candidates_.end(), other.candidates_.begin(), other.candidates_.end());
+  for (size_t metric = 0; metric < kMetricCount; ++metric) {
+    Moments& moments = moments_[metric];
+    const Moments& added = other.moments_[metric];
+    for (size_t index = 0; index < kPeriodCount; ++index)
+      moments.period_sums[index] += added.period_sums[index];
+    moments.square_sum += added.square_sum;
+    moments.member_square_sum += added.member_square_sum;
+    for (const auto& [mean, count] : added.counts) moments.add_count(mean, count);
+  }
+  if (candidates_.size() > 8 * kMaxNamedCount) compact();
+}
+
+void StragglerEvidence::compact() {
+  std::ranges::sort(candidates_, {}, &Candidate::member);
+  if (candidates_.size() <= kMaxNamedCount) return;
+  std::vector<bool> is_kept(candidates_.size());
+  for (const Metric metric : {kCommunication, kCommunicationOrSleep}) {
+    std::vector<std::pair<double, size_t>> order;
+    for (size_t index = 0; index < candidates_.size(); ++index)
+      order.emplace_back(compute_sum(get_series(candidates_[index].shares, metric)), index);
+    std::ranges::nth_element(order, order.begin() + kMaxNamedCount);
+    for (size_t position = 0; position < kMaxNamedCount; ++position) is_kept[order[position].second] = true;
+  }
+  std::vector<Candidate> kept;
+  for (size_t index = 0; index < candidates_.size(); ++index) {
+    if (is_kept[index]) kept.push_back(candidates_[index]);
+  }
+  candidates_ = std::move(kept);
+}
+
+std::vector<const StragglerEvidence::Candidate*> StragglerEvidence::find_outliers(Metric cause,
+                                                                                  Metric wait) const {
+  const Comparison causes(*this, cause, 1);
+  const Comparison waits(*this, wait, -1);
+  const double min_cause = cause == kCpuWait
+                               ? std::max(causes.get_median() * (kMinCpuWaitRatio - 1), kMinWaitDifference)
+                               : causes.get_median() * (kMinWorkRatio - 1);
+  // Bonferroni's correction: any member could have been the extreme one, but only these have the second test.
+  std::vector<const Candidate*> outliers;
+  for (const Candidate& candidate : candidates_) {
+    if (causes.get_lasting_excess(candidate) >= min_cause &&
+        causes.is_significant(candidate, kErrorProbability / 2 / static_cast<double>(member_count_)))
+      outliers.push_back(&candidate);
+  }
+  const double probability = kErrorProbability / 2 / static_cast<double>(outliers.size());
+  std::erase_if(outliers, [&](const Candidate* candidate) {
+    return waits.get_lasting_excess(*candidate) < kMinWaitDifference ||
+           !waits.is_significant(*candidate, probability);
+  });
+  return outliers;
+}
+
+// Keeps the members with at least half of the largest difference.
+Outliers StragglerEvidence::describe_outliers(const std::vector<const Candidate*>& candidates, Metric metric,
+                                              int sign) const {
+  const Comparison comparison(*this, metric, sign);
+  double max_excess = 0;
+  for (const Candidate* candidate : candidates)
+    max_excess = std::max(max_excess, comparison.get_excess(*candidate));
+  Outliers outliers{.share = (comparison.get_median() + sign * max_excess) / kWholePermille,
+                    .median_share = comparison.get_median() / kWholePermille};
+  for (const Candidate* candidate : candidates) {
+    if (comparison.get_excess(*candidate) >= max_excess / 2 && outliers.members.size() < kMaxNamedCount)
+      outliers.members.push_back(candidate->member);
+  }
+  return outliers;
+}
+
+StragglerVerdict StragglerEvidence::find_stragglers() const {
+  StragglerVerdict verdict{.tested_count = member_count_};
+  if (member_count_ < 2) return verdict;
+  // A sleep is a wait, as in a poll. But a member that communicates more than the others waits for their
+  // sleep.
+  std::vector<const Candidate*> stragglers = find_outliers(kWork, kCommunicationOrSleep);
+  const Comparison communication(*this, kCommunication, -1);
+  std::erase_if(stragglers, [&](const Candidate* candidate) {
+    return communication.get_excess(*candidate) < -kMinWaitDifference;
+  });
+  verdict.counts_sleep_as_wait = !stragglers.empty();
+  if (stragglers.empty()) {
+    // A sleep stands for work. But a member that sleeps instead of the others' work is idle, as a manager is.
+    stragglers = find_outliers(kWorkOrSleep, kCommunication);
+    const Comparison work(*this, kWork, 1);
+    std::erase_if(stragglers, [&](const Candidate* candidate) {
+      return -work.get_excess(*candidate) > std::max(work.get_median() / 2, kMinWaitDifference);
+    });
+  }
+  verdict.stragglers = describe_outliers(
+      stragglers, verdict.counts_sleep_as_wait ? kCommunicationOrSleep : kCommunication, -1);
+  if (!stragglers.empty()) return verdict;
+  for (const Candidate& candidate : candidates_) {
+    verdict.stragglers.share =
+        std::min(verdict.stragglers.share, communication.get_mean(candidate) / kWholePermille);
+  }
+  verdict.cpu_waiters = describe_outliers(find_outliers(kCpuWait, kCommunicationOrSleep), kCpuWait, 1);
+  return verdict;
+}
+
+uint64_t StragglerEvidence::count_bytes() const { return 2 * candidates_.size() * sizeof(Candidate); }
+
+void StragglerEvidence::Candidate::encode(ByteWriter& writer) const {
+  writer.write(member);
+  for (const auto& period : shares) {
+    for (const uint16_t share : period) writer.write(share);
+  }
+}
+
+void StragglerEvidence::Candidate::decode(ByteReader& reader) {
+  reader.read(member);
+  for (auto& period : shares) {
+    for (uint16_t& share : period) reader.read(share);
+  }
+}
+
+void StragglerEvidence::encode(ByteWriter& writer) const {
+  writer.write(member_count_, candidates_);
+  for (const Moments& moments : moments_) writer.write(moments);
+}
+
+void StragglerEvidence::decode(ByteReader& reader) {
+  reader.read(member_count_, candidates_);
+  for (Moments& moments : moments_) {
+    reader.read(moments);
+    if (moments.period_sums.size() != kPeriodCount) throw DecodeError("wrong number of periods");
+  }
+}
+
+}  // namespace tgfs

@@ -1,0 +1,40 @@
+// Finds the thread that works while a process's main thread waits on a futex.
+#pragma once
+
+#include <map>
+#include <random>
+
+#include "base/common/time.h"
+#include "provider/process/process.h"
+
+namespace tgfs::process {
+
+// Since the thread's start. Both are 0 after its exit, and `cpu_wait` also without scheduler statistics.
+struct ThreadTimes {
+  Duration running{};
+  Duration cpu_wait{};
+
+  ThreadTimes operator-(const ThreadTimes& other) const {
+    return {running - other.running, cpu_wait - other.cpu_wait};
+  }
+};
+
+ThreadTimes read_thread_times(const Process& process, pid_t thread_id);
+
+struct AwaitedThread {
+  pid_t id = 0;
+  double cpu_wait_share = 0;  // Of the time in which it was runnable.
+};
+
+class ThreadChooser {
+ public:
+  // Draws one of the runnable threads. Without any, a dormant main thread gives way to the threads in
+  // proportion to their CPU time since the first call. Returns nothing for the main thread.
+  std::optional<AwaitedThread> choose_thread(const Process& process, bool is_main_dormant,
+                                             std::minstd_rand& random);
+
+ private:
+  std::optional<std::map<pid_t, ThreadTimes>> first_times_;
+};
+
+}  // namespace tgfs::process
