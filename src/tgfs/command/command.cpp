@@ -7,6 +7,7 @@
 
 #include "base/common/text.h"
 #include "runtime/session/session_directory.h"
+#include "runtime/session/user_switch.h"
 
 namespace tgfs {
 namespace {
@@ -56,6 +57,11 @@ void CommandLine::add_session_option(CLI::App& command) {
       ->type_name("ADDRESS")
       ->check(check_remote_session)
       ->excludes("--session");
+  command
+      .add_option_function<std::string>(
+          "--user", [this](const std::string& name) { user_ = name; },
+          "For root: first drops its privileges, and becomes this user.")
+      ->type_name("NAME");
 }
 
 CLI::App& CommandLine::add_command(const std::string& name, const std::string& description,
@@ -86,7 +92,8 @@ ExitStatus CommandLine::run(int argument_count, const char* const* arguments) {
     std::cerr << application_.help();
     return ExitStatus::kUsage;
   }
-  const Result<ExitStatus> status = chosen_action_(context_);
+  const Result<ExitStatus> status =
+      (user_ ? switch_user(*user_) : Status()).and_then([this] { return chosen_action_(context_); });
   if (!status) print_diagnostic(status.error().message);
   return status.value_or(ExitStatus::kError);
 }

@@ -12,6 +12,7 @@
 
 #include <CLI/CLI.hpp>
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -57,6 +58,7 @@ class CommandLine {
 
   CLI::App application_;
   CommandContext context_;
+  std::optional<std::string> user_;  // The value of `--user`.
   CommandAction chosen_action_;
 };
 

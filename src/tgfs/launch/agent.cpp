@@ -14,6 +14,7 @@
 #include "runtime/session/job_signals.h"
 #include "tgfs/command/command.h"
 #include "tgfs/launch/daemon_start.h"
+#include "tgfs/launch/front_end_agent.h"
 #include "tgfs/launch/interruption.h"
 #include "tgfs/launch/job_end.h"
 #include "tgfs/launch/login_launcher.h"
@@ -119,6 +120,20 @@ Status start_daemons(AgentRequest request) {
   return {};
 }
 
+Status serve_front_end_request(const AgentRequest& request) {
+  Result<RemoteFrontEnd> front_end;
+  if (request.should_stop) {
+    end_requested_front_end(get_host_tag(request), request.front_end->directory);
+  } else {
+    front_end = start_requested_front_end(request, get_host_tag(request));
+  }
+  print_report({.host = request.host,
+                .error = front_end ? "" : front_end.error().message,
+                .was_reached = true,
+                .front_end = front_end.value_or(RemoteFrontEnd{})});
+  return front_end ? Status() : forward_error(front_end);
+}
+
 Status stop_daemons(const AgentRequest& request) {
   continue_session_processes(get_host_tag(request));
   HostReport report{.host = request.host, .was_reached = true};
@@ -129,6 +144,7 @@ Status stop_daemons(const AgentRequest& request) {
                             request.stop_policy, report.unresolved_paths)}) {
     if (!status) report.error = status.error().message;
   }
+  end_requested_front_end(get_host_tag(request), "");
   print_report(report);
   return launch_with_logins(request, print_report);
 }
@@ -145,8 +161,9 @@ Result<AgentRequest> read_request(const PublicKey& key) {
 }
 
 Status run_request(const AgentRequest& request) {
-  if (request.should_stop) return stop_daemons(request);
-  Status started = start_daemons(request);
+  if (request.should_stop)
+    return request.front_end ? serve_front_end_request(request) : stop_daemons(request);
+  Status started = request.front_end ? serve_front_end_request(request) : start_daemons(request);
   // Another agent may have replaced this one, and its daemons have the same tag.
   if (!started) std::ignore = end_own_session_processes(get_host_tag(request));
   // Such launchers kill a command's descendants when it exits.

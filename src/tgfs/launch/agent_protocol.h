@@ -20,6 +20,15 @@
 
 namespace tgfs {
 
+struct FrontEndRequest {
+  std::vector<std::string> arguments;  // Of `tgfsd`, without the session directory.
+  std::string directory;               // As in RemoteFrontEnd.
+  bool is_continuation = false;        // Takes back the front end of the directory, or restarts it.
+  std::string record;                  // The launch record for the directory, if any.
+
+  TGFS_FIELDS(arguments, directory, is_continuation, record)
+};
+
 struct AgentRequest {
   bool should_stop = false;                            // Ends the session's daemons instead of starting them.
   StopPolicy stop_policy = StopPolicy::kLeaveStopped;  // With `should_stop`.
@@ -36,11 +45,12 @@ struct AgentRequest {
   std::string host;          // The agent's own host. Empty under srun, which tells each task its node.
   HostList delegated_hosts;  // The hosts that the agent logs in to.
   HostList relay_hosts;
+  std::optional<FrontEndRequest> front_end;  // If set, the request is only about a front end.
 
   bool is_for_srun() const { return !launcher_key.empty() && masked_key.empty(); }
 
   TGFS_FIELDS(should_stop, stop_policy, session_tag, launcher_key, masked_key, join_address, node_arguments,
-              relay_arguments, remote, fan_out, timeout, host, delegated_hosts, relay_hosts)
+              relay_arguments, remote, fan_out, timeout, host, delegated_hosts, relay_hosts, front_end)
 };
 
 struct HostReport {
@@ -51,8 +61,9 @@ struct HostReport {
   std::string warning;
   std::string host_id;  // Equal for two names of one host. Empty unless a node server started.
   std::vector<std::string> unresolved_paths;  // As in ShutdownReport.
+  RemoteFrontEnd front_end;
 
-  TGFS_FIELDS(host, error, was_reached, has_relay, warning, host_id, unresolved_paths)
+  TGFS_FIELDS(host, error, was_reached, has_relay, warning, host_id, unresolved_paths, front_end)
 };
 
 // An agent prints this line while it waits for its delegated hosts.

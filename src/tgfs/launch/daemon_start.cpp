@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "runtime/session/session_key.h"
+#include "tgfs/launch/remote_front_end.h"
 #include "tgfs/launch/session_processes.h"
 
 namespace tgfs {
@@ -17,8 +18,8 @@ constexpr Duration kForkTimeout = std::chrono::seconds(60);
 }  // namespace
 
 StartingDaemon::StartingDaemon(const std::string& tag, std::vector<std::string> arguments,
-                               std::string_view input) {
-  arguments.insert(arguments.begin(), std::filesystem::path(get_tgfs_path()).replace_filename("tgfsd"));
+                               std::string_view input, const char* program_name) {
+  arguments.insert(arguments.begin(), std::filesystem::path(get_tgfs_path()).replace_filename(program_name));
   process_ = start_session_process(tag, {.arguments = std::move(arguments)});
   send_input(input);
 }
@@ -53,13 +54,18 @@ Result<std::string> wait_for_daemon(StartingDaemon& daemon, const DaemonOptions&
 }
 
 Result<std::string> start_front_end(const SessionDirectory& session, const LaunchPlan& plan) {
+  if (plan.has_remote_front_end()) return start_remote_front_end(session, plan);
   return start_daemon(get_session_tag(session),
                       make_local_daemon_options(session, plan, DaemonMode::kFrontEnd));
 }
 
 Result<std::string> restart_front_end(const SessionDirectory& session, const LaunchPlan& plan) {
   if (const Result<SessionKey> key = load_key(session.find_key_file()); !key) return forward_error(key);
-  return start_front_end(session, plan);
+  return start_front_end(session, plan).and_then([&](const std::string& address) {
+    return (plan.has_remote_front_end() ? start_forwarder(session, plan) : Status()).map([&] {
+      return address;
+    });
+  });
 }
 
 }  // namespace tgfs

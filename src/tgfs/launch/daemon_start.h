@@ -15,7 +15,8 @@ namespace tgfs {
 class StartingDaemon {
  public:
   // Runs the `tgfsd` beside this program, as a process of the session `tag`, with `input` on standard input.
-  StartingDaemon(const std::string& tag, std::vector<std::string> arguments, std::string_view input = {});
+  StartingDaemon(const std::string& tag, std::vector<std::string> arguments, std::string_view input = {},
+                 const char* program_name = "tgfsd");
 
   void send_input(std::string_view input);
   // Returns the address that the daemon reported, or its error message. It can be called again.
@@ -31,8 +32,10 @@ class StartingDaemon {
 Result<std::string> start_daemon(const std::string& tag, const DaemonOptions& options);
 // The same for `daemon`, which was started with `options`.
 Result<std::string> wait_for_daemon(StartingDaemon& daemon, const DaemonOptions& options);
+// A remote front end then needs start_forwarder.
 Result<std::string> start_front_end(const SessionDirectory& session, const LaunchPlan& plan);
-// The same for a session that has daemons. Fails without their key, because a new one would end them.
+// The same, with the forwarder, for a session that has daemons. Fails without their key, because a new one
+// would end them.
 Result<std::string> restart_front_end(const SessionDirectory& session, const LaunchPlan& plan);
 
 }  // namespace tgfs

@@ -82,6 +82,29 @@ Status check_launcher(const HostOptions& options, const LaunchPlan& plan) {
   return {};
 }
 
+// Few hosts outside a Kubernetes cluster can exchange connections with its pods.
+Status choose_front_end_hosts(const HostOptions& options, LaunchPlan& plan) {
+  constexpr size_t kMaxCandidateCount = 3;
+  const std::string& host = options.front_end_host;
+  if (host == "localhost") return {};
+  if (host.empty()) {
+    if (plan.remote.allocation.scheduler != Scheduler::kKubernetes || !plan.has_launcher()) return {};
+    plan.front_end_hosts = plan.hosts;
+    std::erase(plan.front_end_hosts, plan.standby_host);
+    plan.front_end_hosts.resize(std::min(plan.front_end_hosts.size(), kMaxCandidateCount));
+    return plan.front_end_hosts.empty() ? make_error(EINVAL, "--standby needs a second pod") : Status();
+  }
+  if (!plan.has_launcher() || std::ranges::count(plan.hosts, host) == 0)
+    return make_error(EINVAL, "--front-end-host {} is not one of the session's hosts", host);
+  if (host == plan.standby_host)
+    return make_error(EINVAL, "--standby and --front-end-host are both {}", host);
+  // srun's agents fetch the key from a front end that reads this host's session directory.
+  if (plan.kind == SessionKind::kSrun)
+    return make_error(EINVAL, "--front-end-host needs another launcher than srun");
+  plan.front_end_hosts = {host};
+  return {};
+}
+
 std::string check_launcher_template(const std::string& text) {
   return text.find("{host}") == std::string::npos ? fmt::format("'{}' does not contain {{host}}", text) : "";
 }
@@ -124,6 +147,8 @@ void add_host_options(CLI::App& command, HostOptions& options) {
              "Runs the appended command on {host}, as in 'docker exec -i {host}'.")
       ->check(check_launcher_template)
       ->excludes("--launcher", "--front-end-only");
+  add_option("--front-end-host", "HOST", options.front_end_host,
+             "Runs the front end on this one of the hosts (default: localhost, or else the first pod).");
   add_text_option(command, "--ssh-command", "COMMAND", options.ssh_command,
                   "Replaces ssh, as in 'ssh -p 2222'.")
       ->envname("TGFS_SSH_COMMAND");
@@ -135,11 +160,10 @@ void add_host_options(CLI::App& command, HostOptions& options) {
       ->excludes("--remote-tgfs");
 }
 
-Status resolve_host_options(const HostOptions& options, Duration timeout, LaunchPlan& plan,
-                            LaunchRecord& record) {
+Status resolve_host_options(const HostOptions& options, LaunchPlan& plan, LaunchRecord& record) {
   Result<HostList> hosts = read_listed_hosts(options);
   if (!hosts) return forward_error(hosts);
-  const Result<Allocation> allocation = choose_allocation(options, timeout);
+  const Result<Allocation> allocation = choose_allocation(options, plan.timeout);
   if (!allocation) return forward_error(allocation);
   plan.hosts = std::move(*hosts);
   const bool should_copy = options.should_copy_programs || allocation->scheduler == Scheduler::kKubernetes;
@@ -150,14 +174,14 @@ Status resolve_host_options(const HostOptions& options, Duration timeout, Launch
                  .allocation = *allocation};
   record.has_remote_tgfs_option = !options.tgfs_path.empty() || options.should_copy_programs;
   if (plan.remote.has_allocation()) {
-    Status status = query_running_job(*allocation, timeout).and_then([&](const RunningJob& job) {
+    Status status = query_running_job(*allocation, plan.timeout).and_then([&](const RunningJob& job) {
       record.job_start_time = job.start_time;
       return apply_running_job(options, job, plan);
     });
     if (!status) return status;
   }
   if (plan.kind == SessionKind::kLocal) plan.kind = choose_session_kind(options, plan);
-  return check_launcher(options, plan);
+  return check_launcher(options, plan).and_then([&] { return choose_front_end_hosts(options, plan); });
 }
 
 }  // namespace tgfs

@@ -18,15 +18,15 @@ struct HostOptions {
   std::string launcher_command;
   std::string ssh_command = "ssh";
   std::string tgfs_path;
+  std::string front_end_host;
   bool should_copy_programs = false;
 };
 
 // `command` must have the options of add_cluster_options and `--front-end-only`.
 void add_host_options(CLI::App& command, HostOptions& options);
 
-// Sets the `hosts` and `remote` of `plan`, and its `kind` if that is kLocal and `options` name a launcher or
-// hosts. Queries the scheduler.
-Status resolve_host_options(const HostOptions& options, Duration timeout, LaunchPlan& plan,
-                            LaunchRecord& record);
+// Sets the `hosts`, `front_end_hosts` and `remote` of `plan`, and its `kind` if that is kLocal and `options`
+// name a launcher or hosts. Queries the scheduler.
+Status resolve_host_options(const HostOptions& options, LaunchPlan& plan, LaunchRecord& record);
 
 }  // namespace tgfs

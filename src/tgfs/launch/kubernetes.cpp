@@ -19,6 +19,13 @@ bool has_gpu(const json& container) {
   });
 }
 
+// A pod whose node is lost stays `Running` for minutes.
+bool is_ready(const json& pod) {
+  return std::ranges::any_of(find_json_value(pod, "/status/conditions"), [](const json& condition) {
+    return find_json_text(condition, "/type") == "Ready" && find_json_text(condition, "/status") == "True";
+  });
+}
+
 // kubectl's own last resort, the first container, can be a proxy that shows no process of the job.
 Result<std::string> choose_container(const json& pod) {
   std::vector<std::string> names;
@@ -67,6 +74,7 @@ Result<RunningJob> query_pods(const Allocation& allocation, Duration timeout) {
   const auto get_phase = [](const json& pod) { return find_json_text(pod, "/status/phase"); };
   std::stable_partition(pods.begin(), pods.end(),
                         [&](const json& pod) { return get_phase(pod) == "Running"; });
+  std::stable_partition(pods.begin(), pods.end(), is_ready);
   RunningJob job{.id = allocation.id,
                  .launcher_command = allocation.client_command + " exec --stdin {host} --"};
   for (const json& pod : pods) {

@@ -10,7 +10,7 @@ namespace tgfs {
 Result<std::string> pin_kubectl_command(const std::string& kubectl_command, const std::string& namespace_name,
                                         Duration timeout);
 
-// As query_running_job. Running pods precede pending ones.
+// As query_running_job. Ready pods come first, and pending ones last.
 Result<RunningJob> query_pods(const Allocation& allocation, Duration timeout);
 
 }  // namespace tgfs

@@ -28,6 +28,7 @@ std::vector<std::string_view> find_changed_options(const LaunchPlan& saved, cons
       options.push_back(name);
   };
   compare_option("--listen", &LaunchPlan::listen_address);
+  compare_option("--standby", &LaunchPlan::standby_host);
   compare_option("--network", &LaunchPlan::network);
   compare_option("--fan-out", &LaunchPlan::fan_out);
   compare_option("--hedge-delay", &LaunchPlan::hedge_delay);
@@ -38,6 +39,10 @@ std::vector<std::string_view> find_changed_options(const LaunchPlan& saved, cons
 
 bool has_saved_roster(const SessionDirectory& session) {
   return is_roster_complete(session.load_state(SavedState::kRoster).value_or(""));
+}
+
+bool has_roster(const SessionDirectory& session, const LaunchPlan& plan) {
+  return plan.has_remote_front_end() ? session.has_state(SavedState::kAddress) : has_saved_roster(session);
 }
 
 DaemonOptions make_daemon_options(const LaunchPlan& plan, DaemonMode mode) {

@@ -16,6 +16,8 @@ namespace tgfs {
 // Of a session on several hosts.
 inline constexpr const char* kDefaultListenAddress = "0.0.0.0";
 
+inline constexpr Duration kDefaultLaunchTimeout = std::chrono::seconds(20);
+
 enum class SessionKind : uint8_t {
   kLocal,         // One node server for this host's processes.
   kSimulated,     // A simulated cluster on this host.
@@ -65,6 +67,16 @@ struct RemoteSettings {
   TGFS_FIELDS(tgfs_path, ssh_command, launcher_command, targets, is_login_held, allocation, slurm_components)
 };
 
+// A front end that an agent has started.
+struct RemoteFrontEnd {
+  std::string host;
+  std::string directory;  // Its session directory. Empty until the agent has chosen one.
+  std::string tgfs_path;
+  std::string address;  // Empty until it is ready.
+
+  TGFS_FIELDS(host, directory, tgfs_path, address)
+};
+
 struct LaunchPlan {
   SessionKind kind = SessionKind::kLocal;
   std::vector<std::string> hosts;
@@ -78,16 +90,23 @@ struct LaunchPlan {
   Duration hedge_delay = DaemonOptions{}.hedge_delay;
   Duration orphan_timeout = DaemonOptions{}.orphan_timeout;
   uint32_t memory_budget_mib = 0;
-  bool should_restart = false;                       // Not saved: each `tgfs up` decides it.
+  // The front end runs on the first of these on which it starts. Empty: on the host of `tgfs up`.
+  std::vector<std::string> front_end_hosts;
+  std::string standby_host;
+  std::string standby_directory;  // Empty: its agent chooses one.
+  // Not saved: each `tgfs up` decides them.
+  bool should_restart = false;
+  Duration timeout = kDefaultLaunchTimeout;          // For the launch on other hosts.
   std::shared_ptr<const std::string> workload_text;  // Saved in a file of its own, and null in a loaded plan.
 
   bool is_single_host() const { return kind == SessionKind::kLocal || kind == SessionKind::kSimulated; }
   bool has_launcher() const { return kind == SessionKind::kLogin || kind == SessionKind::kSrun; }
+  bool has_remote_front_end() const { return !front_end_hosts.empty(); }
   // False for a plain `tgfs up`.
   bool describes_cluster() const { return kind != SessionKind::kLocal || node != NodeSettings{}; }
 
   TGFS_FIELDS(kind, hosts, workload, node, remote, fan_out, mount_point, listen_address, network, hedge_delay,
-              orphan_timeout, memory_budget_mib)
+              orphan_timeout, memory_budget_mib, front_end_hosts, standby_host, standby_directory)
 };
 
 // Returns the options of `tgfs up` in which `requested` contradicts `saved`. One that is not in
@@ -97,6 +116,8 @@ std::vector<std::string_view> find_changed_options(const LaunchPlan& saved, cons
 
 // Whether a front end ran here and did not end its session, and a new one can take its daemons back.
 bool has_saved_roster(const SessionDirectory& session);
+// The same, but the agent of a remote front end checks its roster when it restarts it.
+bool has_roster(const SessionDirectory& session, const LaunchPlan& plan);
 
 // Returns the options that a daemon in `mode` has on any host.
 DaemonOptions make_daemon_options(const LaunchPlan& plan, DaemonMode mode);

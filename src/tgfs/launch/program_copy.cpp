@@ -10,6 +10,7 @@
 
 #include "base/common/digest.h"
 #include "base/common/file_descriptor.h"
+#include "base/common/parsing.h"
 #include "tgfs/launch/program_image.h"
 #include "tgfs/launch/session_processes.h"
 #include "tgfs/launch/subprocess.h"
@@ -21,7 +22,7 @@ namespace {
 // shell would run the rest of a file. A request names the file, its decoder, and the directory of the private
 // C library, if any. The response is a line with the encoded and the decoded size, and then the bytes.
 constexpr std::string_view kScript = R"sh({{
-fail() {{ echo "$1"; exit 1; }}
+fail() {{ echo "tgfs-copy-error $1"; exit 1; }}
 use_directory() {{
   directory=$1/tgfs-programs-$user-{digest}
   [ -d "$directory" ] || mkdir -m 700 "$directory" || return
@@ -141,6 +142,9 @@ Result<ProgramCopy> ProgramCopy::load_programs() {
 
 std::optional<Result<Bytes>> ProgramCopy::build_response(const std::string& line) {
   static const RE2 kRequest(R"(tgfs-copy (\S+) (cat|gzip) ?(.*))");
+  // A launcher with unread input need not exit with the script.
+  if (std::string_view message = line; consume_prefix(message, "tgfs-copy-error "))
+    return make_error(EIO, "{}", message);
   // Few hosts differ, and each entry holds megabytes.
   constexpr size_t kMaxResponseCount = 32;
   std::string name;

@@ -22,7 +22,8 @@ class ProgramCopy {
   // The first input of the shell. It ends by replacing the shell with the agent.
   const std::string& get_script() const { return script_; }
 
-  // Returns the input that the script has requested with `line`, or nothing for a line of another kind.
+  // Returns the input that the script has requested with `line`, or the error that it reports. Returns
+  // nothing for a line of another kind.
   std::optional<Result<Bytes>> build_response(const std::string& line);
 
  private:

@@ -13,7 +13,6 @@
 namespace tgfs {
 namespace {
 
-constexpr Duration kStopTimeout = std::chrono::seconds(5);
 // The time for a parent to connect to a daemon that has joined.
 constexpr Duration kAttachTimeout = std::chrono::seconds(4);
 
@@ -56,7 +55,7 @@ Status start_missing_relays(AgentRequest request, LaunchOutcome& outcome) {
 }
 
 Result<LaunchOutcome> run_launcher(const SessionDirectory& session, const LaunchPlan& plan,
-                                   const std::string& join_address, Duration timeout) {
+                                   const std::string& join_address) {
   const Result<SessionKey> key = load_key(session.get_key_path());
   if (!key) return forward_error(key);
   const auto format_arguments = [&](DaemonMode mode) {
@@ -75,7 +74,7 @@ Result<LaunchOutcome> run_launcher(const SessionDirectory& session, const Launch
                              .relay_arguments = format_arguments(DaemonMode::kRelay),
                              .remote = plan.remote,
                              .fan_out = plan.fan_out,
-                             .timeout = timeout,
+                             .timeout = plan.timeout,
                              .delegated_hosts = plan.hosts,
                              .relay_hosts = choose_relay_hosts(plan.hosts, relay_count)};
   LaunchOutcome outcome;
@@ -141,15 +140,14 @@ Result<RemoteStop> stop_tagged_daemons(const SessionDirectory& session, const La
 }  // namespace
 
 Result<RemoteStart> start_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan,
-                                         const std::string& join_address, Duration timeout) {
+                                         const std::string& join_address) {
   const auto save_timeout = [&](std::optional<Duration> value) {
     return update_launch_record(session, [&](LaunchRecord& record) { record.launch_timeout = value; });
   };
   const Status cleared = load_launch_record(session).launch_timeout ? save_timeout(std::nullopt) : Status();
-  Result<LaunchOutcome> outcome =
-      cleared.and_then([&] { return run_launcher(session, plan, join_address, timeout); });
+  Result<LaunchOutcome> outcome = cleared.and_then([&] { return run_launcher(session, plan, join_address); });
   if (!outcome) return forward_error(outcome);
-  if (const Status saved = save_timeout(timeout); !saved) return forward_error(saved);
+  if (const Status saved = save_timeout(plan.timeout); !saved) return forward_error(saved);
   if (!outcome->warnings.empty()) print_diagnostic("warning:" + format_messages(outcome->warnings));
 
   Result<AdminClient> client = AdminClient::connect(session.get_path());

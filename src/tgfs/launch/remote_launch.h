@@ -8,7 +8,8 @@
 
 namespace tgfs {
 
-inline constexpr Duration kDefaultLaunchTimeout = std::chrono::seconds(20);
+// For the logins of a shutdown to hosts that have confirmed it.
+inline constexpr Duration kStopTimeout = std::chrono::seconds(5);
 
 struct RemoteStart {
   MessagesByName failures;  // The cause for each host whose node server is not up.
@@ -17,7 +18,7 @@ struct RemoteStart {
 
 // Starts the daemons of `plan.hosts`, which join `join_address`, and waits until they are up.
 Result<RemoteStart> start_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan,
-                                         const std::string& join_address, Duration timeout);
+                                         const std::string& join_address);
 
 struct RemoteStop {
   MessagesByName errors;  // The cause for each host that did not confirm.

@@ -1,8 +1,9 @@
-// `tgfs down`, `tgfs remove`, and the hidden `tgfs agent`, `tgfs reap` and `tgfs hold`.
+// `tgfs down`, `tgfs remove`, and the hidden subcommands that `tgfs up` runs.
 #include "client/admin_client.h"
 #include "tgfs/launch/agent.h"
 #include "tgfs/launch/commands.h"
 #include "tgfs/launch/node_removal.h"
+#include "tgfs/launch/remote_front_end.h"
 #include "tgfs/launch/session_processes.h"
 #include "tgfs/launch/session_stop.h"
 
@@ -74,6 +75,14 @@ void add_session_commands(CommandLine& command_line) {
   command_line
       .add_command("agent", "Starts one host's daemons for a launcher.",
                    [](const CommandContext& /*context*/) { return convert_status(run_agent()); })
+      .group("");
+
+  command_line
+      .add_command(
+          "forward", "Connects the session's socket to its front end on another host.",
+          [](const CommandContext& context) {
+            return convert_status(SessionDirectory::open(context.session_directory).and_then(run_forwarder));
+          })
       .group("");
 
   auto arguments = std::make_shared<std::vector<std::string>>();

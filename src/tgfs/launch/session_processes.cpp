@@ -215,6 +215,8 @@ std::vector<pid_t> list_remaining_tracers() {
   return pids;
 }
 
+bool has_session_tag(const std::string& tag, pid_t pid) { return classify_process(tag, pid).has_value(); }
+
 bool has_session_processes(const std::string& tag) {
   return std::ranges::any_of(find_session_processes(tag), [](const SessionProcess& process) {
     return process.kind != ProcessKind::kReaper;
@@ -278,7 +280,8 @@ std::optional<pid_t> find_live_front_end(const SessionDirectory& session) {
 
 Status check_front_end_is_local(const SessionDirectory& session) {
   const std::optional<pid_t> pid = session.find_front_end_pid();
-  if (!pid || read_process_file(*pid, "comm") == "tgfsd\n" || session.find_front_end_pid() != pid) return {};
+  if (!pid || is_session_command(read_process_file(*pid, "comm")) || session.find_front_end_pid() != pid)
+    return {};
   return make_error(
       EREMOTE,
       "the front end of the session in {} is not a process of this host; run `tgfs down` where `tgfs up` ran",

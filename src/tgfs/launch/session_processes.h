@@ -42,6 +42,7 @@ Status run_reaper(const std::vector<std::string>& arguments);
 // Returns the calling thread's children if all are tracers that have outlived their node server.
 std::vector<pid_t> list_remaining_tracers();
 
+bool has_session_tag(const std::string& tag, pid_t pid);
 bool has_session_processes(const std::string& tag);
 // Sends SIGCONT to the stopped processes that have `tag`, and returns whether there were any.
 bool continue_session_processes(const std::string& tag);

@@ -10,6 +10,7 @@
 #include "tgfs/launch/agent.h"
 #include "tgfs/launch/daemon_start.h"
 #include "tgfs/launch/interruption.h"
+#include "tgfs/launch/remote_front_end.h"
 #include "tgfs/launch/remote_launch.h"
 #include "tgfs/launch/session_processes.h"
 #include "tgfs/launch/session_stop.h"
@@ -43,14 +44,13 @@ Result<MessagesByName> start_simulation(const SessionDirectory& session, const L
 }
 
 // On a saturated host, the forks and execs of a daemon take about 25 ms, so those of the two overlap.
-Result<MessagesByName> start_local_daemons(const SessionDirectory& session, const LaunchPlan& plan,
-                                           Duration timeout) {
+Result<MessagesByName> start_local_daemons(const SessionDirectory& session, const LaunchPlan& plan) {
   if (const std::string warning = explain_ptrace_restriction(); !warning.empty())
     print_diagnostic("warning: " + warning);
   get_background_threads().submit_job(process::prepare_user_mode_timers);
   const DaemonOptions front_end_options = make_local_daemon_options(session, plan, DaemonMode::kFrontEnd);
   DaemonOptions node_options = make_local_daemon_options(session, plan, DaemonMode::kNode);
-  node_options.join_timeout = std::max(timeout, kDefaultLaunchTimeout);
+  node_options.join_timeout = std::max(plan.timeout, kDefaultLaunchTimeout);
   StartingDaemon front_end(get_session_tag(session), format_daemon_arguments(front_end_options));
   StartingDaemon node(get_session_tag(session), format_daemon_arguments(node_options));
   if (const auto address = wait_for_daemon(front_end, front_end_options); !address)
@@ -63,6 +63,18 @@ Result<MessagesByName> start_local_daemons(const SessionDirectory& session, cons
                       error.message);
   }
   return wait_for_roster(session, 1, kLocalStallTimeout);
+}
+
+Result<RemoteStart> start_nodes(const SessionDirectory& session, const LaunchPlan& plan,
+                                const std::string& address) {
+  if (plan.has_launcher()) return start_remote_daemons(session, plan, address);
+  if (plan.kind == SessionKind::kSimulated)
+    return start_simulation(session, plan).map([](const MessagesByName& failures) {
+      return RemoteStart{failures};
+    });
+  const Result<Workload> workload = plan.workload_text ? parse_workload(*plan.workload_text) : Workload{};
+  if (!workload) return make_error(EINVAL, "--workload: {}", workload.error().message);
+  return {};
 }
 
 Result<MessagesByName> start_daemons(const SessionDirectory& session, const StartRequest& request) {
@@ -79,18 +91,24 @@ Result<MessagesByName> start_daemons(const SessionDirectory& session, const Star
     saved = write_private_file(session.get_key_path(), format_key(*request.key), IfExists::kReplace);
   if (saved && request.key) saved = session.save_state(SavedState::kKeyFile, request.key_file);
   if (!saved) return forward_error(saved);
-  if (plan.kind == SessionKind::kLocal) return start_local_daemons(session, plan, request.timeout);
+  if (plan.kind == SessionKind::kLocal) return start_local_daemons(session, plan);
   const Result<std::string> address = start_front_end(session, plan);
   if (!address) return forward_error(address);
-  if (plan.kind == SessionKind::kFrontEndOnly) {
-    const Result<Workload> workload = plan.workload_text ? parse_workload(*plan.workload_text) : Workload{};
-    if (!workload) return make_error(EINVAL, "--workload: {}", workload.error().message);
-    return MessagesByName{};
+  // The forwarder must know both front ends. Otherwise the standby gets the record of a finished launch.
+  Result<MessagesByName> failures;
+  if (plan.has_remote_front_end()) {
+    failures = start_standby(session, plan, *address);
+    if (const Status status = failures.and_then([&](const auto&) { return start_forwarder(session, plan); });
+        !status)
+      return forward_error(status);
   }
-  if (plan.kind == SessionKind::kSimulated) return start_simulation(session, plan);
-  const Result<RemoteStart> started = start_remote_daemons(session, plan, *address, request.timeout);
+  Result<RemoteStart> started = start_nodes(session, plan, *address);
   if (!started) return forward_error(started);
-  if (started->aliases.empty()) return started->failures;
+  if (started->aliases.empty()) {
+    if (!plan.has_remote_front_end()) failures = start_standby(session, plan, *address);
+    if (failures) failures->merge(started->failures);
+    return failures;
+  }
 
   // Two node servers on one host would present each process twice, and send it each signal twice. Starting
   // again keeps the second name off the roster, where results would name it as a missing node.
@@ -124,6 +142,11 @@ Result<ExitStatus> report_session(const SessionDirectory& session, const LaunchP
   std::string summary = fmt::format("{} session {}: {} of {} nodes up", event, session.get_path(),
                                     nodes.up_count, nodes.get_total());
   if (!plan.mount_point.empty()) summary += ", mounted on " + plan.mount_point;
+  for (const RemoteFrontEnd& front_end : load_launch_record(session).front_ends) {
+    if (!front_end.address.empty())
+      summary += fmt::format("\n{}: {}:{}", front_end.host == plan.standby_host ? "standby" : "front_end",
+                             front_end.host, front_end.directory);
+  }
   if (plan.kind == SessionKind::kFrontEndOnly) {
     summary += fmt::format("\naddress: {}\nkey_file: {}",
                            session.load_state(SavedState::kAddress).value_or(""), session.find_key_file());
@@ -164,7 +187,7 @@ Result<ExitStatus> reattach_daemons(const SessionDirectory& session, const Launc
   const auto report_recovery = [&](const MessagesByName& failures) {
     return report_session(session, plan, "recovered", failures);
   };
-  const bool needs_rejoin = !has_saved_roster(session) && plan.hosts.size() > plan.fan_out;
+  const bool needs_rejoin = !has_roster(session, plan) && plan.hosts.size() > plan.fan_out;
   const Duration stall_timeout = needs_rejoin ? kRejoinStallTimeout : kRecoveryStallTimeout;
   const Result<std::string> address = restart_front_end(session, plan);
   if (!address) return forward_error(address);
@@ -176,8 +199,9 @@ Result<ExitStatus> reattach_daemons(const SessionDirectory& session, const Launc
         }).and_then(report_recovery);
   if (status || status.error().code != EHOSTUNREACH || !request.plan.has_launcher()) return status;
   // New node servers take over the processes that the old ones stopped.
-  return start_remote_daemons(session, plan, *address, request.timeout)
-      .and_then([&](const RemoteStart& started) { return report_recovery(started.failures); });
+  return start_remote_daemons(session, plan, *address).and_then([&](const RemoteStart& started) {
+    return report_recovery(started.failures);
+  });
 }
 
 Status restore_missing_key(const SessionDirectory& session, const StartRequest& request) {
@@ -190,7 +214,7 @@ Result<ExitStatus> recover_session(const SessionDirectory& session, LaunchPlan p
                                    const StartRequest& request) {
   Status checked = check_same_options(session, plan, request);
   if (checked) checked = restore_missing_key(session, request);
-  if (checked && !has_saved_roster(session) && !plan.hosts.empty()) {
+  if (checked && !has_roster(session, plan) && !plan.hosts.empty()) {
     // The node servers of the lost roster may have stopped processes.
     checked = update_launch_record(session, [&](LaunchRecord& record) {
       for (const std::string& host : plan.hosts) record.remnants[host].is_unconfirmed = true;
@@ -198,6 +222,7 @@ Result<ExitStatus> recover_session(const SessionDirectory& session, LaunchPlan p
   }
   if (!checked) return forward_error(checked);
   plan.should_restart = request.plan.should_restart;
+  plan.timeout = request.plan.timeout;
   // The plan lacks the mount of a front end that was started with `tgfsd`.
   const std::string saved_mount_point = session.load_state(SavedState::kMountPoint).value_or("");
   if (plan.mount_point.empty()) plan.mount_point = saved_mount_point;

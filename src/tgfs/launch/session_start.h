@@ -15,7 +15,6 @@ struct StartRequest {
   LaunchRecord record;                     // Without the plan and the tags.
   std::string key_file;                    // The absolute path from which `key` was read.
   std::optional<SessionKey> key;           // Default: a new key.
-  Duration timeout{};                      // For the launch on other hosts.
   std::vector<std::string> given_options;  // The names of those on the command line.
 };
 

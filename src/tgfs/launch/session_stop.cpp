@@ -12,6 +12,7 @@
 #include "tgfs/launch/daemon_start.h"
 #include "tgfs/launch/exit_delivery.h"
 #include "tgfs/launch/launch_record.h"
+#include "tgfs/launch/remote_front_end.h"
 #include "tgfs/launch/remote_launch.h"
 #include "tgfs/launch/session_processes.h"
 #include "tgfsd/node_name_lock.h"
@@ -67,8 +68,8 @@ class SessionShutdown {
       std::ignore = remove_dead_mount(mount_point);
     std::ignore = remove_stale_mount(session_);
     // Each step runs even if an earlier one has failed. A front end that was starting may have mounted since.
-    for (const Status& status :
-         {end_local_remnants(), log_in_to_hosts(), end_local_processes(), remove_stale_mount(session_)}) {
+    for (const Status& status : {end_local_remnants(), log_in_to_hosts(), end_remote_front_ends(),
+                                 end_local_processes(), remove_stale_mount(session_)}) {
       if (!status) return forward_error(status);
     }
     return send_exits().map([this] { return finish_shutdown(); });
@@ -152,7 +153,7 @@ class SessionShutdown {
   Status shut_down_with_new_front_end() {
     if (Status removed = remove_stale_mount(session_); !removed) return removed;
     if (plan_.kind == SessionKind::kSimulated) return {};
-    const bool is_roster_lost = !has_saved_roster(session_);
+    const bool is_roster_lost = !has_roster(session_, plan_);
     if (is_roster_lost && !has_saved_address()) return {};
     if (is_roster_lost && plan_.has_launcher()) return make_error(ENOENT, "its roster is lost");
     if (is_roster_lost && plan_.hosts.empty() && !session_.has_state(SavedState::kRoster)) return {};
@@ -291,6 +292,14 @@ class SessionShutdown {
         });
   }
 
+  // They have ended by themselves, unless the shutdown did not reach them.
+  Status end_remote_front_ends() {
+    if (const MessagesByName errors = stop_remote_front_ends(session_, record_, cleaned_hosts_);
+        !errors.empty())
+      print_diagnostic("a front end may remain on:" + format_messages(errors));
+    return {};
+  }
+
   Status end_local_processes() {
     // Suspended daemons can survive their step, and Slurm then never continues them. srun exits after them.
     if (plan_.kind == SessionKind::kSrun && allocation_ == AllocationState::kSuspended) return {};
@@ -300,7 +309,8 @@ class SessionShutdown {
   }
 
   Status send_exits() {
-    const bool is_possible = plan_.kind != SessionKind::kSimulated && key_;
+    // This host is outside the network of a remote front end's daemons.
+    const bool is_possible = plan_.kind != SessionKind::kSimulated && !plan_.has_remote_front_end() && key_;
     const auto unreached =
         is_possible ? deliver_exits(list_remaining_daemons(), *key_, stop_policy_, plan_.orphan_timeout)
                     : std::vector<DaemonIdentity>();

@@ -6,7 +6,6 @@
 #include "tgfs/launch/cluster_options.h"
 #include "tgfs/launch/commands.h"
 #include "tgfs/launch/host_options.h"
-#include "tgfs/launch/remote_launch.h"
 #include "tgfs/launch/session_start.h"
 
 namespace tgfs {
@@ -17,9 +16,9 @@ struct UpOptions {
   std::string mount_point;
   HostOptions hosts;
   std::string key_file;
+  std::string standby;
   bool is_front_end_only = false;
   bool has_no_restart = false;
-  Duration timeout = kDefaultLaunchTimeout;
   const CLI::App* command = nullptr;
 };
 
@@ -31,21 +30,48 @@ Status resolve_mount_point(const std::string& mount_point, LaunchPlan& plan) {
       .map([&](const std::string& directory) { plan.mount_point = directory; });
 }
 
-Result<StartRequest> resolve_up_options(UpOptions options) {
+// Takes `HOST[:DIR]`.
+Status parse_standby(const std::string& text, LaunchPlan& plan) {
+  if (text.empty()) return {};
+  const size_t separator = text.find(':');
+  const Result<HostList> hosts = parse_host_list(text.substr(0, separator));
+  if (!hosts || hosts->size() != 1 || (separator != std::string::npos && text[separator + 1] != '/'))
+    return make_error(EINVAL, "--standby must be HOST or HOST:/DIRECTORY, got '{}'", text);
+  plan.standby_host = hosts->front();
+  if (separator != std::string::npos) plan.standby_directory = text.substr(separator + 1);
+  return {};
+}
+
+Status resolve_standby(const std::string& session_option, LaunchPlan& plan) {
+  if (plan.standby_host.empty()) return {};
+  if (plan.kind == SessionKind::kLocal)
+    return make_error(EINVAL, "--standby needs a session with other hosts");
+  if (!plan.should_restart) return make_error(EINVAL, "--standby excludes --no-restart and TGFS_NO_RESTART");
+  if (plan.remote.allocation.scheduler == Scheduler::kKubernetes &&
+      std::ranges::count(plan.hosts, plan.standby_host) == 0)
+    return make_error(EINVAL, "--standby {} is not one of the session's pods", plan.standby_host);
+  if (plan.standby_directory.empty() && !plan.has_remote_front_end())
+    plan.standby_directory = resolve_session_path(session_option);
+  return {};
+}
+
+Result<StartRequest> resolve_up_options(const CommandContext& context, UpOptions options) {
   if (options.is_front_end_only) options.cluster.plan.kind = SessionKind::kFrontEndOnly;
   Result<LaunchPlan> plan = resolve_cluster_options(options.cluster);
   if (!plan) return forward_error(plan);
   plan->should_restart = !options.has_no_restart;
   if (!options.is_front_end_only && plan->workload.node_count != 0) plan->kind = SessionKind::kSimulated;
   LaunchRecord record;
-  const Status resolved = resolve_host_options(options.hosts, options.timeout, *plan, record).and_then([&] {
-    return resolve_mount_point(options.mount_point, *plan);
-  });
+  const Status resolved = parse_standby(options.standby, *plan)
+                              .and_then([&] { return resolve_host_options(options.hosts, *plan, record); })
+                              .and_then([&] { return resolve_standby(context.session_directory, *plan); })
+                              .and_then([&] { return resolve_mount_point(options.mount_point, *plan); });
   if (!resolved) return forward_error(resolved);
-  if (!plan->is_single_host() && plan->network.empty() && plan->listen_address.empty())
+  if ((!plan->is_single_host() || !plan->standby_host.empty()) && plan->network.empty() &&
+      plan->listen_address.empty())
     plan->listen_address = kDefaultListenAddress;
 
-  StartRequest request{.plan = std::move(*plan), .record = std::move(record), .timeout = options.timeout};
+  StartRequest request{.plan = std::move(*plan), .record = std::move(record)};
   for (const CLI::Option* option : options.command->parse_order())
     request.given_options.push_back(option->get_name());
   if (!options.key_file.empty()) {
@@ -64,7 +90,7 @@ Result<ExitStatus> run_up(const CommandContext& context, const UpOptions& option
     const Status status = check_no_front_end(*existing_session);
     if (!status && !existing_session->has_state(SavedState::kReplacement)) return forward_error(status);
   }
-  const Result<StartRequest> request = resolve_up_options(options);
+  const Result<StartRequest> request = resolve_up_options(context, options);
   if (!request) return forward_error(request);
   const Status checked =
       check_mount_point(request->plan.mount_point, resolve_session_path(context.session_directory));
@@ -91,8 +117,10 @@ void add_up_command(CommandLine& command_line) {
   command.add_flag("--front-end-only", options->is_front_end_only,
                    "Starts only a front end, which expects the nodes to join over the network.");
   add_host_options(command, options->hosts);
-  add_duration_option(command, "--timeout", options->timeout,
+  add_duration_option(command, "--timeout", options->cluster.plan.timeout,
                       "The time for all hosts to start (default: 20s).");
+  add_text_option(command, "--standby", "HOST[:DIR]", options->standby,
+                  "Keeps a front end on this host, which takes over if the first one's host is lost.");
   add_text_option(command, "--listen", "HOST[:PORT]", options->cluster.plan.listen_address,
                   "The address that the front end listens on.");
   add_text_option(command, "--key-file", "FILE", options->key_file,

@@ -8,7 +8,6 @@
 #include "runtime/transport/handshake.h"
 #include "runtime/transport/host_address.h"
 #include "runtime/transport/tcp_socket.h"
-#include "tgfs/remote/address.h"
 #include "tgfs/remote/credential.h"
 
 namespace tgfs::remote {
@@ -147,6 +146,10 @@ Result<Endpoint> create_guest_endpoint(const Credential& credential) {
 
 std::string get_gateway_version() { return fmt::format("{}/{}", TGFS_VERSION, client_protocol::kVersion); }
 
+Endpoint create_command_endpoint(const GatewayCommand& command) {
+  return {command.host, std::bind_front(&CommandAttempt::start, command)};
+}
+
 Result<std::vector<Endpoint>> list_endpoints(const std::string& session) {
   if (session.starts_with('/')) {
     return load_credential(session).and_then(create_guest_endpoint).map([](Endpoint endpoint) {
@@ -156,8 +159,7 @@ Result<std::vector<Endpoint>> list_endpoints(const std::string& session) {
   const auto commands = parse_session_address(session, fmt::format("{:016x}", generate_id()));
   if (!commands) return forward_error(commands);
   std::vector<Endpoint> endpoints;
-  for (const GatewayCommand& command : *commands)
-    endpoints.push_back({command.host, std::bind_front(&CommandAttempt::start, command)});
+  std::ranges::transform(*commands, std::back_inserter(endpoints), create_command_endpoint);
   return endpoints;
 }
 

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "tgfs/remote/address.h"
 #include "tgfs/remote/link.h"
 
 namespace tgfs::remote {
@@ -27,6 +28,8 @@ struct Endpoint {
   std::string name;  // For messages.
   Dialer dial;
 };
+
+Endpoint create_command_endpoint(const GatewayCommand& command);
 
 // Takes an address (address.h) or the path of a credential.
 Result<std::vector<Endpoint>> list_endpoints(const std::string& session);

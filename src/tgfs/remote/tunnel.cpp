@@ -6,7 +6,6 @@
 #include "runtime/client_protocol/frame.h"
 #include "runtime/client_protocol/messages.h"
 #include "runtime/session_connector/tunnel_control.h"
-#include "tgfs/remote/dialer.h"
 #include "tgfs/remote/stream_set.h"
 
 namespace tgfs::remote {
@@ -248,9 +247,13 @@ class Tunnel {
 
 }  // namespace
 
+void run_tunnel(const std::vector<Endpoint>& endpoints, int control_socket) {
+  Tunnel(endpoints, control_socket).run();
+}
+
 void run_tunnel(const std::string& session, int control_socket) {
   const Result<std::vector<Endpoint>> endpoints = list_endpoints(session);
-  if (endpoints) return Tunnel(*endpoints, control_socket).run();
+  if (endpoints) return run_tunnel(*endpoints, control_socket);
   const std::string message = encode_value(TunnelState(endpoints.error()));
   std::ignore = ::write(control_socket, message.data(), message.size());
 }

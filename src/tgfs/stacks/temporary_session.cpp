@@ -139,6 +139,7 @@ void add_launch_options(CLI::App& command, std::vector<std::string>& launch_argu
   add_option("--container", "NAME", "The job's container.");
   add_option("--launcher", "ssh|srun", "How to start the daemons.");
   add_option("--launcher-command", "TEMPLATE", "Runs the appended command on {host}.");
+  add_option("--front-end-host", "HOST", "The one of the hosts that runs the front end.");
   add_option("--network", "CIDR", "The network of the daemons.");
 }
 

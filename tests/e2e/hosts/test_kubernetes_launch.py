@@ -23,8 +23,8 @@ case $1 in
   exec)
     grep -q "\\"$3\\"" pods.json || { echo "Error from server (NotFound): pods \\"$3\\" not found"; exit 1; }
     [[ -e roots/$3/bin/sh ]] || { echo 'exec: "sh": executable file not found in $PATH'; exit 1; }
-    nsenter --mount --net --pid --uts --target "$(<"pids/$3")" /usr/sbin/chroot "$PWD/roots/$3" "${@:6}" ||
-      echo "command terminated with exit code $?"
+    . "./environment.$3"
+    exec nsenter --mount --net --pid --uts --target "$(<"pids/$3")" /usr/sbin/chroot "$PWD/roots/$3" "${@:6}"
 esac
 """
 
@@ -42,6 +42,8 @@ class MockCluster:
         self.network = network
         network.write_file("kubectl", KUBECTL, 0o755)
         for host, create_root in ROOT_BUILDERS.items():
+            rank = list(ROOT_BUILDERS).index(host)
+            network.write_file(f"environment.{host}", f"export PMI_JOBID=train PMI_RANK={rank} PMI_SIZE=2\n")
             create_root(network.get_path(f"roots/{host}"))
             self.run_in_root(host, "mount --bind /proc proc && mount --bind /dev dev")
         # As with readOnlyRootFilesystem, and with the noexec of a container's /dev/shm.
@@ -144,3 +146,37 @@ def test_container_of_the_job_is_chosen(cluster, pod, options):
 def test_selection_without_one_answer_is_refused(cluster, pods, expected_message):
     cluster.set_pods(*pods)
     assert expected_message in cluster.start_session(expected_status=1).stderr
+
+
+def test_front_end_runs_in_the_first_usable_pod_and_sees_only_the_ranks(cluster):
+    network = cluster.network
+    cluster.set_pods(make_pod("cn5"), make_pod("n1"), make_pod("n01"))
+    for host in ("n1", "n01"):
+        cluster.run_in_root(host, f". ../../environment.{host} && (exec bin/rank >/dev/null 2>&1 &)")
+    wait_until(lambda: network.run_command("pgrep", "-cx", "rank", expected_status=None).stdout == "2\n")
+    try:
+        with network.drop_packets(["n1", "n01"], "ip saddr 192.0.2.1"):
+            assert "front_end: n1:/tmp/" in cluster.start_session(expected_status=3).stdout
+            cluster.run_tgfs("remove", "cn5")
+            assert "complete: 2 of 2" in cluster.run_tgfs("write", "jobs/train/@all/ctl", "stop").stdout
+
+            # As after a restart of this host.
+            forwarder_pids = network.run_command("pgrep", "tgfs-forward").stdout.split()
+            network.run_command("kill", "-KILL", *forwarder_pids, as_root=True)
+            assert cluster.run_tgfs("up").stdout.startswith("recovered")
+            assert "2 ranks in 1 class" in cluster.run_tgfs("stacks").stdout
+            cluster.run_tgfs("down")
+        wait_until(lambda: network.run_command("ps", "-o", "state=", "-C", "rank").stdout == "S\nS\n")
+        assert cluster.run_in_root("n1", "find tmp -name key") == ""
+    finally:
+        network.run_command("kill", "-KILL", *network.run_command("pgrep", "-x", "rank").stdout.split(), as_root=True)
+
+
+def test_down_finishes_after_the_deletion_of_the_pod_of_the_front_end(cluster):
+    cluster.set_pods(make_pod("n1"), make_pod("n01"))
+    cluster.start_session()
+    cluster.set_pods(make_pod("n01"))
+    cluster.run_in_root("n1", "kill -KILL $(pgrep '^tgfs')")
+    assert "no confirmation from" in cluster.run_tgfs("down", expected_status=3).stderr
+    cluster.start_session()
+    assert cluster.get_responding_nodes() == {"n01"}

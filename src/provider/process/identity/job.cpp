@@ -92,7 +92,9 @@ class RankIdentifier {
       const RankMemory* memory = find_memory(task->claim.rank);
       Processes processes = find_rank_candidates(tree_, *task, memory != nullptr ? memory->process_key : 0);
       const bool is_launcher = processes.front()->launcher.has_value();
-      if (is_launcher && task->is_adopted() && processes.front()->launcher->launcher == Launcher::kTgfs)
+      // A process that has entered a container has no parent there, and inherits the container's variables.
+      if (is_launcher && processes.front()->launcher->launcher == Launcher::kTgfs &&
+          (task->is_adopted() || task->root->stat.parent_pid == 0))
         continue;
       const bool is_communicating = task->claim.launcher == Launcher::kTorchrun ||
                                     processes.front()->library == CommunicationLibrary::kMpi;

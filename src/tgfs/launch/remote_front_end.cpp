@@ -1,0 +1,206 @@
+#include "tgfs/launch/remote_front_end.h"
+
+#include <poll.h>
+#include <sys/prctl.h>
+
+#include <csignal>
+
+#include "base/common/child_process.h"
+#include "runtime/client_protocol/unix_socket.h"
+#include "runtime/session_connector/tunnel_control.h"
+#include "tgfs/command/command.h"
+#include "tgfs/launch/daemon_start.h"
+#include "tgfs/launch/login_launcher.h"
+#include "tgfs/launch/remote_launch.h"
+#include "tgfs/launch/session_processes.h"
+#include "tgfs/remote/gateway.h"
+#include "tgfs/remote/tunnel.h"
+
+namespace tgfs {
+namespace {
+
+constexpr int kDeletionPollMilliseconds = 1000;
+
+// A batch scheduler's launcher reaches only the job's nodes, and need not carry binary data.
+RemoteSettings get_front_end_settings(const LaunchPlan& plan) {
+  RemoteSettings remote = plan.remote;
+  if (remote.has_allocation() && remote.allocation.scheduler != Scheduler::kKubernetes) {
+    remote.launcher_command.clear();
+    remote.is_login_held = false;
+  }
+  return remote;
+}
+
+Result<HostReport> run_front_end_agent(const SessionDirectory& session, const LaunchPlan& plan,
+                                       const std::string& host, AgentRequest request) {
+  request.session_tag = get_agent_tag(session);
+  request.remote = get_front_end_settings(plan);
+  request.fan_out = plan.fan_out;
+  request.delegated_hosts = {host};
+  HostReport report;
+  return launch_with_logins(request, [&](const HostReport& value) { report = value; }).map([&] {
+    return report;
+  });
+}
+
+// Adds the front end to the record first, so that `tgfs down` visits its host after any interruption.
+Result<std::string> launch_front_end(const SessionDirectory& session, const LaunchPlan& plan, size_t index,
+                                     const RemoteFrontEnd& front_end, FrontEndRequest request) {
+  const Result<SessionKey> key = load_key(session.find_key_file());
+  if (!key) return forward_error(key);
+  const auto save_entry = [&](const RemoteFrontEnd& entry) {
+    return update_launch_record(session, [&](LaunchRecord& record) {
+      record.front_ends.resize(std::max(record.front_ends.size(), index + 1));
+      record.front_ends[index] = entry;
+    });
+  };
+  request.directory = front_end.directory;
+  const Result<HostReport> report = save_entry(front_end).and_then([&] {
+    return run_front_end_agent(session, plan, front_end.host,
+                               {.key_text = format_key(*key), .timeout = plan.timeout, .front_end = request});
+  });
+  if (!report) return forward_error(report);
+  if (!report->error.empty())
+    return make_error(EHOSTUNREACH, "cannot start a front end on {}: {}", front_end.host, report->error);
+  return save_entry(report->front_end).map([&] { return report->front_end.address; });
+}
+
+Result<std::string> launch_primary(const SessionDirectory& session, const LaunchPlan& plan) {
+  DaemonOptions options = make_daemon_options(plan, DaemonMode::kFrontEnd);
+  options.should_restart = plan.should_restart;
+  options.listen_address = plan.listen_address;
+  if (const std::vector<RemoteFrontEnd> saved = load_launch_record(session).front_ends;
+      !saved.empty() && !saved.front().address.empty()) {
+    return launch_front_end(session, plan, 0, saved.front(),
+                            {.arguments = format_daemon_arguments(options), .is_continuation = true});
+  }
+  if (const Result<SessionKey> key = load_or_create_key(session.get_key_path()); !key)
+    return forward_error(key);
+  options.expected_nodes = plan.hosts;
+  std::vector<std::string> messages;
+  for (const std::string& host : plan.front_end_hosts) {
+    Result<std::string> address =
+        launch_front_end(session, plan, 0, {.host = host}, {.arguments = format_daemon_arguments(options)});
+    if (address || address.error().code != EHOSTUNREACH) return address;
+    messages.push_back(address.error().message);
+  }
+  return make_error(EHOSTUNREACH, "{}", fmt::join(messages, "\n"));
+}
+
+std::vector<remote::Endpoint> list_gateway_endpoints(const LaunchRecord& record) {
+  const RemoteSettings settings = get_front_end_settings(record.plan.value_or(LaunchPlan{}));
+  const std::string name_option = fmt::format("--name={:016x}", remote::generate_id());
+  std::vector<remote::Endpoint> endpoints;
+  for (const RemoteFrontEnd& front_end : record.front_ends) {
+    if (front_end.address.empty()) continue;
+    const std::vector<std::string> command = {front_end.tgfs_path, "gateway",
+                                              "--session=" + front_end.directory, name_option};
+    endpoints.push_back(remote::create_command_endpoint(
+        {front_end.host, build_login_arguments(settings, front_end.host, command)}));
+  }
+  return endpoints;
+}
+
+// Blocks until the tunnel has its first link, or has ended.
+Status read_tunnel_state(const FileDescriptor& control) {
+  std::array<char, 16384> buffer;
+  const ssize_t size = TEMP_FAILURE_RETRY(read(control.get(), buffer.data(), buffer.size()));
+  const auto state =
+      decode_value<TunnelState>({buffer.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))});
+  if (!state) return make_error(ECHILD, "the tunnel to the front end has exited");
+  return *state ? Status(tl::unexpected(**state)) : Status();
+}
+
+}  // namespace
+
+Result<std::string> start_remote_front_end(const SessionDirectory& session, const LaunchPlan& plan) {
+  return launch_primary(session, plan).and_then([&](const std::string& address) {
+    return session.save_state(SavedState::kAddress, address).map([&] { return address; });
+  });
+}
+
+Result<MessagesByName> start_standby(const SessionDirectory& session, const LaunchPlan& plan,
+                                     const std::string& address) {
+  if (plan.standby_host.empty()) return {};
+  DaemonOptions options = make_daemon_options(plan, DaemonMode::kFrontEnd);
+  options.should_restart = true;
+  options.primary_address = address;
+  options.key_file = "-";
+  FrontEndRequest request{.arguments = format_daemon_arguments(options)};
+  // With it, `tgfs down` on that host logs in to the nodes that do not confirm.
+  if (!plan.has_remote_front_end()) request.record = encode_launch_record(load_launch_record(session));
+  const Result<std::string> started = launch_front_end(session, plan, plan.has_remote_front_end() ? 1 : 0,
+                                                       {plan.standby_host, plan.standby_directory}, request);
+  if (started) return {};
+  if (started.error().code != EHOSTUNREACH) return forward_error(started);
+  return MessagesByName{{"standby", started.error().message}};
+}
+
+Status start_forwarder(const SessionDirectory& session, const LaunchPlan& plan) {
+  const std::string tag = get_session_tag(session);
+  StartingDaemon forwarder(tag, {"forward", "--session=" + session.get_path()}, {}, "tgfs");
+  if (const auto ready = forwarder.wait_until_ready(Clock::now() + plan.timeout); !ready)
+    return forward_error(ready);
+  if (plan.mount_point.empty()) return {};
+  const DaemonOptions mount{.mode = DaemonMode::kMount,
+                            .should_detach = true,
+                            .session_directory = session.get_path(),
+                            .memory_budget_mib = plan.memory_budget_mib,
+                            .mount_point = plan.mount_point};
+  return session.save_state(SavedState::kMountPoint, plan.mount_point)
+      .and_then([&] { return start_daemon(tag, mount); })
+      .map([](const std::string& /*path*/) {});
+}
+
+MessagesByName stop_remote_front_ends(const SessionDirectory& session, const LaunchRecord& record,
+                                      const std::set<std::string>& cleaned_hosts) {
+  MessagesByName errors;
+  for (const RemoteFrontEnd& front_end : record.front_ends) {
+    // Every agent clears the directory that an agent has chosen.
+    if (!record.plan || (cleaned_hosts.contains(front_end.host) && record.plan->standby_directory.empty()))
+      continue;
+    const Result<HostReport> report =
+        run_front_end_agent(session, *record.plan, front_end.host,
+                            {.should_stop = true,
+                             .timeout = kStopTimeout,
+                             .front_end = FrontEndRequest{.directory = front_end.directory}});
+    if (const std::string error = report ? report->error : report.error().message;
+        !error.empty() && !front_end.address.empty())
+      errors[front_end.host] = error;
+  }
+  return errors;
+}
+
+Status run_forwarder(const SessionDirectory& session) {
+  prctl(PR_SET_NAME, "tgfs-forward");
+  std::signal(SIGPIPE, SIG_IGN);
+  Result<DescriptorPair> sockets = create_socket_pair(SOCK_SEQPACKET);
+  const Result<pid_t> pid = sockets ? fork_child({}) : forward_error(sockets);
+  if (!pid) return forward_error(pid);
+  auto& [control, tunnel_control] = *sockets;
+  if (*pid == 0) {
+    const std::vector<remote::Endpoint> endpoints = list_gateway_endpoints(load_launch_record(session));
+    remote::detach_process({tunnel_control.get()});
+    remote::run_tunnel(endpoints, tunnel_control.get());
+    _exit(EXIT_SUCCESS);
+  }
+  tunnel_control.reset();
+  const auto lock = session.acquire_lock();
+  if (!lock) return forward_error(lock);
+  // As each front end does, so that a saved shutdown is outdated.
+  const Result<FileDescriptor> listener =
+      read_tunnel_state(control).and_then([&] { return session.increment_epoch(); }).and_then([&](uint64_t) {
+        return client_protocol::listen_on_socket(session.get_socket_path());
+      });
+  if (!listener) return forward_error(listener);
+  std::ignore = write_output(fmt::format("ready {}\n", session.get_socket_path()));
+  std::array<pollfd, 2> requests = {{{listener->get(), POLLIN}, {control.get(), POLLIN}}};
+  while (requests[1].revents == 0 && !session.is_deleted()) {
+    poll(requests.data(), requests.size(), kDeletionPollMilliseconds);
+    if (const FileDescriptor stream{accept4(listener->get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)})
+      std::ignore = send_stream(control.get(), stream);
+  }
+  return {};
+}
+
+}  // namespace tgfs

@@ -1,0 +1,41 @@
+"""`tgfs up --front-end-host`, `--copy-programs` and `--user`, through a real sshd."""
+
+from host_network import HOME_DIRECTORY, SHARED_DIRECTORY, USER_ID
+
+
+def test_workstation_that_reaches_only_the_ssh_ports_uses_the_session(network):
+    with (
+        network.drop_packets(["cn5", "cn6"], "ip saddr 192.0.2.1 tcp dport != 22"),
+        network.hide_directory("cn5", "/tmp"),
+        network.hide_directory("cn6", "/tmp"),
+        network.hide_directory("cn6", f"{SHARED_DIRECTORY}/bin"),
+    ):
+        network.run_command("tgfs", "up", "--hosts", "cn[5-6]", "--front-end-host", "cn6", "--copy-programs")
+        assert network.get_daemons()["front_end"]["host"] == "cn6"
+        assert network.get_responding_nodes() == {"cn5", "cn6"}
+        network.run_command("tgfs", "down")
+
+
+def test_root_serves_a_user_without_privileges_or_its_own_variables(network):
+    as_root = ["ROOT_TOKEN=secret", "tgfs", "--user", "tgfs-test"]
+    network.run_command(*as_root, "up", "--hosts", "cn5", as_root=True)
+    assert "nodes_up: 1" in network.run_command(*as_root, "status", as_root=True).stdout
+    assert network.get_responding_nodes() == {"cn5"}
+    for pid in (line.split()[0] for line in network.list_tgfs_processes()):
+        status = network.run_command("cat", f"/proc/{pid}/status").stdout
+        for field in ("Uid", "Gid"):
+            assert f"{field}:" + f"\t{USER_ID}" * 4 in status
+        assert f"Groups:\t{USER_ID} \n" in status
+        assert "CapPrm:\t0000000000000000" in status
+        variables = network.run_command("cat", f"/proc/{pid}/environ").stdout.split("\0")
+        assert f"HOME={HOME_DIRECTORY}" in variables
+        assert "ROOT_TOKEN=secret" not in variables
+    network.run_command("tgfs", "down", "--user", USER_ID, as_root=True)
+    assert not network.get_path("home/session/key").exists()
+
+
+def test_user_option_needs_root_and_an_account(network):
+    assert "only root" in network.run_command("tgfs", "up", "--user", "root", expected_status=1).stderr
+    for name in ("absent", ""):
+        errors = network.run_command("tgfs", "up", "--user", name, as_root=True, expected_status=1).stderr
+        assert f"--user {name}: no such user" in errors
