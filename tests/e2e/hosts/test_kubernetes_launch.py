@@ -161,8 +161,8 @@ def test_front_end_runs_in_the_first_usable_pod_and_sees_only_the_ranks(cluster)
             assert "complete: 2 of 2" in cluster.run_tgfs("write", "jobs/train/@all/ctl", "stop").stdout
 
             # As after a restart of this host.
-            forwarder_pids = network.run_command("pgrep", "tgfs-forward").stdout.split()
-            network.run_command("kill", "-KILL", *forwarder_pids, as_root=True)
+            forwarder_pid = network.run_command("pgrep", "--oldest", "tgfs-forward").stdout.strip()
+            network.run_command("kill", "-KILL", forwarder_pid, as_root=True)
             assert cluster.run_tgfs("up").stdout.startswith("recovered")
             assert "2 ranks in 1 class" in cluster.run_tgfs("stacks").stdout
             cluster.run_tgfs("down")
@@ -176,7 +176,7 @@ def test_down_finishes_after_the_deletion_of_the_pod_of_the_front_end(cluster):
     cluster.set_pods(make_pod("n1"), make_pod("n01"))
     cluster.start_session()
     cluster.set_pods(make_pod("n01"))
-    cluster.run_in_root("n1", "kill -KILL $(pgrep '^tgfs')")
+    cluster.run_in_root("n1", "kill -KILL $(pgrep '^tgfs'); true")
     assert "no confirmation from" in cluster.run_tgfs("down", expected_status=3).stderr
     cluster.start_session()
     assert cluster.get_responding_nodes() == {"n01"}
