@@ -109,11 +109,28 @@ TGFS_API int tgfs_stat(tgfs_session* session, const char* path, tgfs_status* sta
 TGFS_API tgfs_listing* tgfs_list(tgfs_session* session, const char* path);
 TGFS_API void tgfs_free_listing(tgfs_listing* listing);
 
-/* Named groups */
+/* Names in writable exports
+ *
+ * Each call changes each member at most once, and succeeds only if its report is complete. For a group, it
+ * fails with EIO if the report is partial, or with the members' own error if none of them is `ok`. A member
+ * that already has the directory to make, or lacks the name to remove or chmod, is `ok` unless all are so. */
 
-/* Create and remove "groups/NAME", which outlives the connection. */
+/* These two also create and remove the named group "groups/NAME", which outlives the connection. */
 TGFS_API int tgfs_mkdir(tgfs_session* session, const char* path);
 TGFS_API int tgfs_rmdir(tgfs_session* session, const char* path);
+/* As `mkdir -p`. The node server's umask reduces `mode`. */
+TGFS_API int tgfs_make_directories(tgfs_session* session, const char* path, mode_t mode);
+TGFS_API int tgfs_unlink(tgfs_session* session, const char* path);
+/* As `rm -r`. A member that has removed only a part is `unknown`. */
+TGFS_API int tgfs_remove_tree(tgfs_session* session, const char* path);
+/* Fails with EXDEV unless the paths differ only after their last selector, and below their export. */
+TGFS_API int tgfs_rename(tgfs_session* session, const char* path, const char* new_path);
+TGFS_API int tgfs_chmod(tgfs_session* session, const char* path, mode_t mode);
+TGFS_API int tgfs_symlink(tgfs_session* session, const char* target, const char* path);
+/* Returns the report of this thread's latest such call, or "" if it has none. Valid until the next one. */
+TGFS_API const char* tgfs_get_report(void);
+
+/* Named groups */
 
 /* Creates a named group of the directories that `selection` matches ("jobs/sim/@all"), which is removed when
  * the connection ends. Returns its path ("groups/NAME"), which the caller frees with free(). */

@@ -6,7 +6,7 @@ import os
 import shutil
 import threading
 import weakref
-from ctypes import POINTER, c_bool, c_char_p, c_int, c_int64, c_size_t, c_ssize_t, c_uint64, c_void_p
+from ctypes import POINTER, c_bool, c_char_p, c_int, c_int64, c_size_t, c_ssize_t, c_uint, c_uint64, c_void_p
 from pathlib import Path
 from typing import Any, NoReturn, TypeVar
 
@@ -47,6 +47,13 @@ _SIGNATURES: dict[str, tuple[Any, ...]] = {
     "tgfs_free_listing": (None, POINTER(CListing)),
     "tgfs_mkdir": (c_int, c_void_p, c_char_p),
     "tgfs_rmdir": (c_int, c_void_p, c_char_p),
+    "tgfs_make_directories": (c_int, c_void_p, c_char_p, c_uint),
+    "tgfs_unlink": (c_int, c_void_p, c_char_p),
+    "tgfs_remove_tree": (c_int, c_void_p, c_char_p),
+    "tgfs_rename": (c_int, c_void_p, c_char_p, c_char_p),
+    "tgfs_chmod": (c_int, c_void_p, c_char_p, c_uint),
+    "tgfs_symlink": (c_int, c_void_p, c_char_p, c_char_p),
+    "tgfs_get_report": (c_char_p,),
     "tgfs_create_group": (c_void_p, c_void_p, c_char_p),
     "tgfs_expand_set": (POINTER(CNames), c_char_p),
     "tgfs_free_names": (None, POINTER(CNames)),
@@ -95,7 +102,7 @@ def call_function(name: str, *arguments: object) -> Any:
     library = _load_library()
     function = getattr(library, name)
     value = function(*(encode_string(item) if isinstance(item, str) else item for item in arguments))
-    if function.restype in (None, c_bool):
+    if function.restype in (None, c_bool, c_char_p):
         return value
     has_failed = value < 0 if function.restype in (c_int, c_ssize_t) else not value
     if has_failed:

@@ -2,14 +2,15 @@
 
 import contextlib
 import ctypes
+import errno
 import os
 import re
 from collections.abc import Iterator
 from urllib.parse import quote
 
-from tgfs._files import File, Group, encode_data
+from tgfs._files import File, Group, WriteError, WriteTimeoutError, encode_data
 from tgfs._library import CStatus, Handle, call_function, take_string
-from tgfs._results import Entry, Listing, Result, Status
+from tgfs._results import Entry, Listing, Result, Status, parse_result
 from tgfs._sets import NameSet
 
 _SELECTOR = re.compile(r"(?:^|/)@(?!@)[^/]*")
@@ -31,6 +32,12 @@ def _add_options(path: str, options: dict[str, object]) -> str:
         raise ValueError(f"path {path!r} has no selector; use read_bytes or write_bytes for a single file")
     suffix = "".join(f":{key}={_encode_option(key, value)}" for key, value in options.items())
     return path[: selector.end()] + suffix + path[selector.end() :]
+
+
+def _check_mode(mode: int) -> int:
+    if not 0 <= mode <= 0o7777:
+        raise ValueError(f"mode must be from 0 to 0o7777, got {mode:#o}")
+    return mode
 
 
 class Session(Handle):
@@ -97,12 +104,52 @@ class Session(Handle):
         finally:
             call_function("tgfs_free_listing", pointer)
 
-    def mkdir(self, path: str) -> None:
-        """Create the named group "groups/NAME", which outlives this connection."""
-        self._call_function("tgfs_mkdir", path)
+    def mkdir(self, path: str, **options: object) -> Result | None:
+        """Create an exported directory, or the named group "groups/NAME", which outlives this connection.
 
-    def rmdir(self, path: str) -> None:
-        self._call_function("tgfs_rmdir", path)
+        This call and the next seven change each member at most once. For a group, they return the report.
+        They raise WriteError with it if it is partial, or the members' own error if none of them is `ok`.
+        """
+        return self._change_name("tgfs_mkdir", path, options)
+
+    def makedirs(self, path: str, mode: int = 0o777, **options: object) -> Result | None:
+        """As `mkdir -p`."""
+        return self._change_name("tgfs_make_directories", path, options, _check_mode(mode))
+
+    def rmdir(self, path: str, **options: object) -> Result | None:
+        return self._change_name("tgfs_rmdir", path, options)
+
+    def unlink(self, path: str, **options: object) -> Result | None:
+        return self._change_name("tgfs_unlink", path, options)
+
+    def rmtree(self, path: str, **options: object) -> Result | None:
+        """As `rm -r`."""
+        return self._change_name("tgfs_remove_tree", path, options)
+
+    def rename(self, path: str, new_path: str, **options: object) -> Result | None:
+        """Rename each member's file. The paths differ only after their last selector."""
+        return self._change_name("tgfs_rename", path, options, new_path)
+
+    def chmod(self, path: str, mode: int, **options: object) -> Result | None:
+        return self._change_name("tgfs_chmod", path, options, _check_mode(mode))
+
+    def symlink(self, target: str, path: str, **options: object) -> Result | None:
+        return self._change_name("tgfs_symlink", path, options, prefix=(target,))
+
+    def _change_name(
+        self, function_name: str, path: str, options: dict[str, object], *arguments: object, prefix: tuple[str, ...] = ()
+    ) -> Result | None:
+        is_group = bool(options or _SELECTOR.search(path))
+        if is_group:
+            path = _add_options(path, options if ":format=json" in path else {**options, "format": "json"})
+        try:
+            self._call_function(function_name, *prefix, path, *arguments)
+        except OSError as error:
+            text = call_function("tgfs_get_report")
+            if not (is_group and text and error.errno in (errno.EIO, errno.ETIMEDOUT)):
+                raise
+            raise (WriteError if error.errno == errno.EIO else WriteTimeoutError)(parse_result(text)) from None
+        return parse_result(call_function("tgfs_get_report")) if is_group else None
 
     @contextlib.contextmanager
     def create_group(self, selection: str, **options: object) -> Iterator[str]:

@@ -6,6 +6,7 @@
 #include "client/connection.h"
 #include "client/receive_buffer.h"
 #include "runtime/client_protocol/remote_file.h"
+#include "runtime/client_protocol/remote_name.h"
 
 struct tgfs_session {
   std::shared_ptr<tgfs::Connection> connection;
@@ -53,6 +54,10 @@ Result<int> make_return_code(const Result<Value>& result) {
   if (!result) return forward_error(result);
   return 0;
 }
+
+// Also makes and removes a named group.
+client_protocol::NameOutcome change_name(tgfs_session& session, const std::string& path,
+                                         const NameChange& change);
 
 // Returns a copy that the caller frees with free().
 char* duplicate_string(const std::string& text);

@@ -1,8 +1,12 @@
-// The C library's calls on directories and named groups.
+// The C library's calls on directories, names and named groups.
+#include <sys/stat.h>
+
 #include "client/c_api.h"
 
 namespace protocol = tgfs::client_protocol;
 using tgfs::forward_error;
+using tgfs::NameAction;
+using tgfs::NameChange;
 using tgfs::Result;
 using tgfs::run_api_call;
 
@@ -34,13 +38,14 @@ Result<typename Request::Reply> send_path_request(tgfs_session* session, std::st
 }
 
 template <typename Request>
-Result<int> change_directory(tgfs_session* session, std::string_view path) {
-  return tgfs::make_return_code(
-      session->connection->run_call<protocol::EmptyReply>([&](protocol::Channel& channel, auto on_done) {
+tgfs::Status change_directory(tgfs_session* session, std::string_view path) {
+  return session->connection
+      ->run_call<protocol::EmptyReply>([&](protocol::Channel& channel, auto on_done) {
         const protocol::CallOptions options{.timeout = protocol::get_path_timeout(path),
                                             .on_unknown_outcome = [] {}};
         channel.start_call(Request{path}, options, std::move(on_done));
-      }));
+      })
+      .map([](protocol::EmptyReply /*reply*/) {});
 }
 
 // The removal of a temporary group takes effect even after its call has timed out.
@@ -62,7 +67,46 @@ tgfs::Status write_selection(tgfs_session* session, const std::string& group, co
   return {};
 }
 
+thread_local std::string last_report;
+
+int run_name_change(tgfs_session* session, const char* path,
+                    const std::function<Result<NameChange>()>& make_change) {
+  last_report.clear();
+  return run_api_call(-1, {session, path}, [&] {
+    return tgfs::make_return_code(make_change().and_then([&](const NameChange& change) {
+      protocol::NameOutcome outcome = tgfs::change_name(*session, path, change);
+      last_report = std::move(outcome.report);
+      return outcome.status;
+    }));
+  });
+}
+
+int run_name_change(tgfs_session* session, const char* path, const NameChange& change) {
+  return run_name_change(session, path, [&]() -> Result<NameChange> {
+    if (change.permissions <= ALLPERMS) return change;
+    return tgfs::make_error(EINVAL, "mode must be at most 07777, got {:#o}", change.permissions);
+  });
+}
+
 }  // namespace
+
+protocol::NameOutcome tgfs::change_name(tgfs_session& session, const std::string& path,
+                                        const NameChange& change) {
+  if (protocol::is_named_group_path(path) && change.action == NameAction::kMakeDirectory) {
+    const Status status = change_directory<protocol::MakeDirectoryRequest>(&session, path);
+    return {!status && status.error().code == EEXIST && change.may_be_needless ? Status() : status};
+  }
+  if (protocol::is_named_group_path(path) && change.action == NameAction::kRemoveDirectory) {
+    const Status status = change_directory<protocol::RemoveDirectoryRequest>(&session, path);
+    release_temporary_group(&session, path, /*needs_removal=*/!status && status.error().code != ENOENT);
+    return {status};
+  }
+  return session.connection
+      ->run_call<protocol::NameOutcome>([&](protocol::Channel& channel, auto on_done) {
+        protocol::change_name(channel, path, change, std::nullopt, std::move(on_done));
+      })
+      .value();
+}
 
 int tgfs_stat(tgfs_session* session, const char* path, tgfs_status* status) {
   return run_api_call(-1, {session, path, status}, [&]() -> Result<int> {
@@ -85,17 +129,45 @@ tgfs_listing* tgfs_list(tgfs_session* session, const char* path) {
 void tgfs_free_listing(tgfs_listing* listing) { delete static_cast<OwnedListing*>(listing); }
 
 int tgfs_mkdir(tgfs_session* session, const char* path) {
-  return run_api_call(-1, {session, path},
-                      [&] { return change_directory<protocol::MakeDirectoryRequest>(session, path); });
+  return run_name_change(session, path, NameChange{.action = NameAction::kMakeDirectory});
+}
+
+int tgfs_make_directories(tgfs_session* session, const char* path, mode_t mode) {
+  return run_name_change(session, path,
+                         NameChange{.action = NameAction::kMakeDirectory,
+                                    .permissions = mode,
+                                    .makes_parents = true,
+                                    .may_be_needless = true});
 }
 
 int tgfs_rmdir(tgfs_session* session, const char* path) {
-  return run_api_call(-1, {session, path}, [&] {
-    Result<int> code = change_directory<protocol::RemoveDirectoryRequest>(session, path);
-    release_temporary_group(session, path, /*needs_removal=*/!code && code.error().code != ENOENT);
-    return code;
-  });
+  return run_name_change(session, path, NameChange{.action = NameAction::kRemoveDirectory});
 }
+
+int tgfs_unlink(tgfs_session* session, const char* path) {
+  return run_name_change(session, path, NameChange{.action = NameAction::kUnlink});
+}
+
+int tgfs_remove_tree(tgfs_session* session, const char* path) {
+  return run_name_change(session, path, NameChange{.action = NameAction::kRemoveTree});
+}
+
+int tgfs_chmod(tgfs_session* session, const char* path, mode_t mode) {
+  return run_name_change(session, path,
+                         NameChange{.action = NameAction::kSetPermissions, .permissions = mode});
+}
+
+int tgfs_symlink(tgfs_session* session, const char* target, const char* path) {
+  return run_name_change(session, target != nullptr ? path : nullptr,
+                         [&] { return NameChange{.action = NameAction::kMakeLink, .link_target = target}; });
+}
+
+int tgfs_rename(tgfs_session* session, const char* path, const char* new_path) {
+  return run_name_change(session, new_path != nullptr ? path : nullptr,
+                         [&] { return protocol::make_rename(path, new_path); });
+}
+
+const char* tgfs_get_report() { return last_report.c_str(); }
 
 char* tgfs_create_group(tgfs_session* session, const char* selection) {
   return run_api_call<char*>(nullptr, {session, selection}, [&]() -> Result<char*> {

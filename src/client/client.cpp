@@ -119,12 +119,13 @@ std::vector<std::string> Session::guess_jobs() {
   return names;
 }
 
-Status Session::make_directory(const std::string& path) {
-  return check_return_code(tgfs_mkdir(session_.get(), path.c_str()));
+Result<client_protocol::StatRequest::Reply> Session::query_status(const std::string& path) {
+  return session_->connection->send_request(client_protocol::StatRequest{path},
+                                            client_protocol::get_path_timeout(path));
 }
 
-Status Session::remove_directory(const std::string& path) {
-  return check_return_code(tgfs_rmdir(session_.get(), path.c_str()));
+client_protocol::NameOutcome Session::change_name(const std::string& path, const NameChange& change) {
+  return tgfs::change_name(*session_, path, change);
 }
 
 Result<std::string> Session::create_group(const std::string& selection) {

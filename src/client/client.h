@@ -13,6 +13,7 @@
 #include "base/common/error.h"
 #include "base/common/file_types.h"
 #include "base/common/job_survey.h"
+#include "runtime/client_protocol/remote_name.h"
 
 namespace tgfs::client {
 
@@ -66,8 +67,10 @@ class Session {
   Result<DirectoryListing> list_directory(const std::string& path);
   // Returns the jobs of one node, or none. It costs no trip to all nodes.
   std::vector<std::string> guess_jobs();
-  Status make_directory(const std::string& path);
-  Status remove_directory(const std::string& path);
+  // As stat_path, with the permissions.
+  Result<client_protocol::StatRequest::Reply> query_status(const std::string& path);
+  // Also makes and removes a named group.
+  client_protocol::NameOutcome change_name(const std::string& path, const NameChange& change);
   // Returns the path of a new named group, which is removed when this connection ends.
   Result<std::string> create_group(const std::string& selection);
   // Keeps the files and groups after the exit of this process, until its forked children have exited.

@@ -38,6 +38,7 @@ constexpr auto kBuiltinFilters = std::to_array<BuiltinFilter>({
     {"count", create_count_filter},
     {"concat", create_concat_filter},
     {"grep", create_grep_filter},
+    {"digest", create_digest_filter},
 });
 
 }  // namespace

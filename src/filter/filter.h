@@ -83,6 +83,7 @@ struct TransformProgress {
   uint64_t line_count = 0;    // These three are the transform's own, and carry over to the next part.
   uint64_t byte_count = 0;
   uint64_t selected_count = 0;
+  std::shared_ptr<void> state;  // Anything else that carries over.
 };
 
 // Replaces a member's content, or its next part, with other bytes or an error. An empty function does

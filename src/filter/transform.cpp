@@ -1,8 +1,11 @@
 #include "filter/transform.h"
 
-#include <algorithm>
+#define XXH_INLINE_ALL
+#include <xxhash.h>
 
+#include <algorithm>
 #include <array>
+
 #include "base/common/communication_frames.h"
 #include "base/common/lines.h"
 #include "base/common/stack_formats.h"
@@ -99,6 +102,22 @@ struct GrepTransform {
   }
 };
 
+struct DigestTransform {
+  void operator()(Result<Bytes>& part, TransformProgress& progress) const {
+    if (!progress.state) {
+      progress.state = std::make_shared<XXH3_state_t>();
+      XXH3_128bits_reset(static_cast<XXH3_state_t*>(progress.state.get()));
+    }
+    auto* const state = static_cast<XXH3_state_t*>(progress.state.get());
+    XXH3_128bits_update(state, part->view.data(), part->view.size());
+    progress.byte_count += part->view.size();
+    part = Bytes{};
+    if (!progress.is_last) return;
+    const XXH128_hash_t digest = XXH3_128bits_digest(state);
+    part = make_bytes(fmt::format("{:016x}{:016x} {}\n", digest.high64, digest.low64, progress.byte_count));
+  }
+};
+
 class TransformingFilter final : public Filter {
  public:
   TransformingFilter(Transform transform, std::shared_ptr<Filter> filter)
@@ -117,7 +136,7 @@ class TransformingFilter final : public Filter {
     // A log that was truncated under its writer starts with a hole, which may be longer than any line.
     if (chain.transforms.empty()) chain.may_shorten_lines = transform_.target<GrepTransform>() != nullptr;
     chain.transforms.push_back(&transform_);
-    chain.needs_whole_lines = true;
+    chain.needs_whole_lines |= transform_.target<DigestTransform>() == nullptr;
     chain.max_steps_per_byte += get_max_steps_per_byte(transform_);
     filter_->append_transforms(chain);
   }
@@ -160,6 +179,8 @@ Transform create_cut_transform(FilterOptions& options, bool may_read_stacks) {
   if (may_read_stacks) pattern->ignore_function_ids();
   return PatternCut{std::move(*pattern)};
 }
+
+Transform create_digest_transform() { return DigestTransform(); }
 
 uint64_t get_max_steps_per_byte(const Transform& transform) {
   if (const auto* grep = transform.target<GrepTransform>()) return grep->pattern.get_max_steps_per_byte();

@@ -15,6 +15,9 @@ Transform create_field_transform(FilterOptions& options);
 // `pattern`, `ignore_case`, `invert`, `line_numbers` and `max_count`: keeps the selected lines.
 Transform create_grep_transform(FilterOptions& options);
 
+// Replaces a content with the line `XXH128 SIZE`.
+Transform create_digest_transform();
+
 // Returns that of the regular expression of `transform`, or 0 if it has none.
 uint64_t get_max_steps_per_byte(const Transform& transform);
 

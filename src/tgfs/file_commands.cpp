@@ -6,6 +6,7 @@
 #include "base/selectors/path.h"
 #include "client/client.h"
 #include "tgfs/command/early_result.h"
+#include "tgfs/file_tools/file_tools.h"
 
 namespace tgfs {
 namespace {
@@ -132,14 +133,6 @@ Result<ExitStatus> write_path(client::Session& session, const Arguments& argumen
   return file->close().map([&] { return get_exit_status(is_complete); });
 }
 
-Result<ExitStatus> make_directory(client::Session& session, const Arguments& arguments) {
-  return session.make_directory(arguments.path).map([] { return ExitStatus::kComplete; });
-}
-
-Result<ExitStatus> remove_directory(client::Session& session, const Arguments& arguments) {
-  return session.remove_directory(arguments.path).map([] { return ExitStatus::kComplete; });
-}
-
 }  // namespace
 
 void add_file_commands(CommandLine& command_line) {
@@ -188,8 +181,7 @@ void add_file_commands(CommandLine& command_line) {
   };
   write.set_help_flag();
   write.add_flag_callback("-h,--help", show_help, "Print this help message and exit");
-  add_command("mkdir", "Creates the named group groups/NAME.", make_directory);
-  add_command("rmdir", "Removes the named group groups/NAME.", remove_directory);
+  tools::add_name_commands(command_line);
 }
 
 }  // namespace tgfs

@@ -46,12 +46,13 @@ struct FileVersion {
   uint64_t size = 0;
   int64_t modification_seconds = 0;
   uint32_t modification_nanoseconds = 0;
-  uint64_t birth_nanoseconds = 0;  // Since the epoch. 0 if unknown.
-  std::string link_target;         // Of a symbolic link, unless it leads out of its export.
+  uint64_t birth_nanoseconds = 0;       // Since the epoch. 0 if unknown.
+  std::string link_target;              // Of a symbolic link, unless it leads out of its export.
+  std::optional<uint32_t> permissions;  // The bits of chmod(2).
 
   bool operator==(const FileVersion&) const = default;
   TGFS_FIELDS(device_id, inode_number, size, modification_seconds, modification_nanoseconds,
-              birth_nanoseconds, link_target)
+              birth_nanoseconds, link_target, permissions)
 };
 
 // How a file of `follow/` is read. See docs/follow.md.
@@ -77,6 +78,9 @@ inline constexpr int kStagedWritesFlag = 1 << 30;
 // A flag of `open`: the first read returns what the members held during the open, in the same round trip.
 inline constexpr int kReadAtOpenFlag = 1 << 29;
 
+// A flag of `open`, with O_RDWR: the members are names in exports, and each write is a NameChange.
+inline constexpr int kNameFlag = 1 << 26;
+
 enum class WriteMode : uint8_t {
   kAtOffset,
   kAppend,
@@ -92,6 +96,7 @@ enum class WriteMode : uint8_t {
   kAllocate,         // As posix_fallocate of `range_size` bytes at `offset`.
   kSync,             // As fsync.
   kSetTime,          // Sets the modification time.
+  kSetPermissions,   // Sets them to `creation_permissions`.
 };
 
 constexpr bool has_data(WriteMode mode) { return mode < WriteMode::kCheckAccess; }
@@ -135,6 +140,7 @@ enum class OpenMode : uint8_t {
   kWrite,      // Reads and writes.
   kCreate,     // As kWrite; a missing exported file is a member, and its first write creates it.
   kDirectory,  // The members are directories: the membership of a named group.
+  kName,       // The members are names, which need not exist. See Entry::prepare_name.
 };
 
 }  // namespace tgfs

@@ -20,8 +20,12 @@ FileVersion make_file_version(const struct stat& status, bool is_size_unknown, b
       std::hash<std::string>()(read_file("/proc/sys/kernel/random/boot_id").value_or(""));
   const uint64_t device_id = ((host_id ^ status.st_dev) & ~(kUnknownSizeBit | kSharedBit)) |
                              (is_shared ? kSharedBit : 0) | (is_size_unknown ? kUnknownSizeBit : 0);
-  return {device_id, status.st_ino, static_cast<uint64_t>(status.st_size), status.st_mtim.tv_sec,
-          static_cast<uint32_t>(status.st_mtim.tv_nsec)};
+  return {.device_id = device_id,
+          .inode_number = status.st_ino,
+          .size = static_cast<uint64_t>(status.st_size),
+          .modification_seconds = status.st_mtim.tv_sec,
+          .modification_nanoseconds = static_cast<uint32_t>(status.st_mtim.tv_nsec),
+          .permissions = status.st_mode & ALLPERMS};
 }
 
 bool is_same_file(const FileVersion& first, FileVersion second) {
@@ -29,6 +33,7 @@ bool is_same_file(const FileVersion& first, FileVersion second) {
     return first.inode_number == second.inode_number;
   second.device_id = first.device_id;
   second.birth_nanoseconds = first.birth_nanoseconds;  // Not every mount reports it.
+  second.permissions = first.permissions;              // A mount can map them.
   return first == second;
 }
 

@@ -11,6 +11,7 @@ namespace tgfs {
 
 std::shared_ptr<Filter> create_classes_filter(FilterOptions& options);
 std::shared_ptr<Filter> create_grep_filter(FilterOptions& options);
+std::shared_ptr<Filter> create_digest_filter(FilterOptions& options);
 std::shared_ptr<Filter> create_tree_filter(FilterOptions& options);
 std::shared_ptr<Filter> create_threads_filter(FilterOptions& options);
 std::shared_ptr<Filter> create_profile_filter(FilterOptions& options);

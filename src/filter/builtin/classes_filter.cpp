@@ -1,4 +1,4 @@
-// The filters `classes` and `grep`: each distinct content with its members.
+// The filters `classes`, `grep` and `digest`: each distinct content with its members.
 #include "filter/builtin/builtin_filters.h"
 #include "filter/builtin/class_collector.h"
 #include "filter/builtin/class_state.h"
@@ -74,6 +74,10 @@ class ClassListFilter final : public ClassStateFilter {
 std::shared_ptr<Filter> create_classes_filter(FilterOptions& options) {
   return std::make_shared<ClassListFilter>(ListStyle{.has_counts_only = options.get_flag("counts_only"),
                                                      .id_mode = get_function_id_mode(options)});
+}
+
+std::shared_ptr<Filter> create_digest_filter(FilterOptions& /*options*/) {
+  return prepend_transform(create_digest_transform(), std::make_shared<ClassListFilter>(ListStyle{}));
 }
 
 std::shared_ptr<Filter> create_grep_filter(FilterOptions& options) {

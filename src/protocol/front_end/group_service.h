@@ -66,7 +66,8 @@ struct FileStatus {
   // Not empty for a file of a merged tree that a missing node may have too. The attributes are then those of
   // its directory of nodes.
   Undecided undecided;
-  std::optional<FileVersion> version;  // Only for one real file.
+  std::optional<FileVersion> version;   // Only for one real file.
+  std::optional<uint32_t> permissions;  // Of a real file, or of any one of several.
 };
 
 // Returns the error for the use of such a `path` as one file.

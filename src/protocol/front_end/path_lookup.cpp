@@ -309,7 +309,11 @@ void PathLookup::query_status(const Path& path, const Path& node_path, const Ran
     if (hints_.size() >= kMaxHintCount) hints_.clear();
     hints_[key] = answer->entries.front().node;
     if (is_rank) locator_.record_nodes(path, RangeSet::from_value(answer->entries.front().node));
-    on_done(combine_statuses(path, answer->entries, answer->undecided));
+    FileStatus status = combine_statuses(path, answer->entries, answer->undecided);
+    if (const ListingEntry& entry = answer->entries.front();
+        entry.version && entry.attributes.type == status.attributes.type)
+      status.permissions = entry.version->permissions;
+    on_done(std::move(status));
   };
   const Deadlines deadlines =
       coordinator_.compute_deadlines(path.options.timeout, path.options.skips_stragglers);

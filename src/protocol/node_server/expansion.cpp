@@ -238,9 +238,10 @@ class PathWalker {
   }
 
   Result<EntryPointer> find_child(Entry& directory, std::string_view name, size_t depth) const {
+    const bool is_last = depth + 1 == path_.components.size();
+    if (options_.mode == OpenMode::kName) return directory.prepare_name(name, is_last, blocking_);
     if (options_.mode != OpenMode::kCreate) return directory.find_child(name, blocking_);
-    return depth + 1 == path_.components.size() ? directory.prepare_child(name, blocking_)
-                                                : directory.prepare_directory(name, blocking_);
+    return is_last ? directory.prepare_child(name, blocking_) : directory.prepare_directory(name, blocking_);
   }
 
   // Makes the selected name undecided, unless `error` concerns the whole node.

@@ -53,9 +53,11 @@ Result<Bytes> PinCalls::run_call(size_t index, Blocking blocking) {
   for (const std::string& name : names) {
     if (const Status status = (*file)->append_source_ranks(claimed_ranks_[index], blocking); !status)
       return forward_error(status);
-    const bool may_create = operation_.mode == OpenMode::kCreate && &name == &names.back();
+    const bool is_last = &name == &names.back();
     const EntryPointer directory = *file;
-    file = may_create ? directory->prepare_child(name, blocking) : directory->find_child(name, blocking);
+    file = operation_.mode == OpenMode::kName ? directory->prepare_name(name, is_last, blocking)
+           : operation_.mode == OpenMode::kCreate && is_last ? directory->prepare_child(name, blocking)
+                                                             : directory->find_child(name, blocking);
     if (const QualifiedRank* rank = file ? (*file)->get_qualified_rank() : nullptr;
         rank && !is_member_in_rank)
       claimed_ranks_[index].push_back(*rank);

@@ -12,6 +12,11 @@ Result<EntryPointer> Entry::prepare_child(std::string_view name, Blocking blocki
   return find_child(name, blocking);
 }
 
+Result<EntryPointer> Entry::prepare_name(std::string_view name, bool is_last, Blocking blocking) {
+  if (is_last) return make_error(EPERM, "'{:.255}' is not in an exported directory", name);
+  return find_child(name, blocking);
+}
+
 Result<std::vector<DirectoryEntry>> Entry::list_children(Blocking /*blocking*/) {
   return make_error(ENOTDIR, "not a directory");
 }

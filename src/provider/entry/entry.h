@@ -83,6 +83,9 @@ class Entry {
   virtual Result<EntryPointer> prepare_directory(std::string_view name, Blocking blocking) {
     return find_child(name, blocking);
   }
+  // Resolves a component of a path that is opened with OpenMode::kName. An exported directory returns the
+  // last one as a file whose writes are NameCommand values, and any other as a directory, even if it is none.
+  virtual Result<EntryPointer> prepare_name(std::string_view name, bool is_last, Blocking blocking);
   // Lists numeric names in ascending numeric order.
   virtual Result<std::vector<DirectoryEntry>> list_children(Blocking blocking);
   // Empty unless this is a job's directory, whose children are its ranks.

@@ -22,8 +22,8 @@ struct TreeSettings {
   bool is_writable = false;
   std::string root_path;  // As in FileLookup.
   std::string directory_path;
-  std::vector<InodePointer> ancestors;  // Along the path.
-  bool has_link = false;                // In the path.
+  std::vector<LocationPointer> ancestors;  // Along the path.
+  std::string link_name;                   // The last of them that is a symbolic link.
 
   bool is_followed() const { return make_file == make_followed_file; }
 };
@@ -105,6 +105,28 @@ class ExportedDirectory final : public Entry {
     return make_directory(name, make_missing_location(name));
   }
 
+  Result<EntryPointer> prepare_name(std::string_view name, bool is_last, Blocking blocking) override {
+    if (const Status status = check_entry_name(name); !status) return forward_error(status);
+    if (!is_last) {
+      Result<EntryPointer> child = find_child(name, blocking);
+      const bool is_missing = child ? (*child)->get_attributes().type != FileType::kDirectory
+                                    : child.error().code == ENOENT || child.error().code == ENOTDIR;
+      return is_missing ? make_directory(name, make_missing_location(name)) : child;
+    }
+    const Result<LocationPointer> target =
+        location_->inode ? pin_child(location_, name, blocking) : make_missing_location(name);
+    if (!target) return forward_error(target);
+    return make_name_entry({settings_.node_name,
+                            settings_.is_writable,
+                            location_,
+                            std::string(name),
+                            *target,
+                            {},
+                            {},
+                            settings_.link_name},
+                           settings_.ancestors);
+  }
+
   Result<Listing> list_children(Blocking blocking) override {
     if (!location_->inode) return make_not_found_error(location_->name);
     if (is_cycle())
@@ -150,7 +172,9 @@ class ExportedDirectory final : public Entry {
   // Whether a link has led back to a directory of the path. A traversal that listed it would never end.
   bool is_cycle() const {
     const struct stat& status = location_->inode->get_status();
-    return settings_.has_link && std::ranges::any_of(settings_.ancestors, [&](const InodePointer& ancestor) {
+    return !settings_.link_name.empty() &&
+           std::ranges::any_of(settings_.ancestors, [&](const LocationPointer& location) {
+             const InodePointer& ancestor = location->inode;
              return ancestor && ancestor->get_status().st_dev == status.st_dev &&
                     ancestor->get_status().st_ino == status.st_ino;
            });
@@ -188,8 +212,8 @@ class ExportedDirectory final : public Entry {
 
   Result<EntryPointer> make_directory(std::string_view name, LocationPointer location) const {
     TreeSettings settings = settings_;
-    settings.ancestors.push_back(location_->inode);
-    settings.has_link |= location->parent != location_;
+    settings.ancestors.push_back(location_);
+    if (location->parent != location_ || location->name != name) settings.link_name = name;
     if (settings.is_followed() && settings.directory_path.append("/").append(name).size() > PATH_MAX)
       return make_error(ENAMETOOLONG, "the path of a followed file takes at most {} bytes", PATH_MAX);
     return std::make_shared<ExportedDirectory>(std::move(settings), std::move(location));

@@ -20,9 +20,10 @@ struct FileLookup {
   // Only in `follow/`: the export's directory, and the path from it to `directory`, without resolved links.
   std::string root_path;
   std::string directory_path;
+  std::string link_name;  // Only for a name: the last directory of its path that is a symbolic link.
 };
 
-// The base class of the three kinds of file.
+// The base class of these files.
 class ExportedEntry : public Entry {
  public:
   explicit ExportedEntry(FileLookup lookup) : lookup_(std::move(lookup)) {}
@@ -47,6 +48,10 @@ EntryPointer make_regular_file(FileLookup lookup);
 EntryPointer make_followed_file(FileLookup lookup);
 // `upload/`: takes a new content in several writes, and installs it once it is complete.
 EntryPointer make_uploaded_file(FileLookup lookup);
+
+// The last component of a path that is opened with OpenMode::kName. `lookup.target` is that name itself, also
+// if it is a symbolic link. `ancestors` are the directories of the path above `lookup.directory`.
+EntryPointer make_name_entry(FileLookup lookup, std::vector<LocationPointer> ancestors);
 
 // Returns the directory of `exports`, in which `make_file` makes the files.
 EntryPointer make_exports_directory(const std::string& node_name, std::span<const Export> exports,

@@ -55,6 +55,7 @@ Status resize_file(const FileDescriptor& file, const WriteRequest& request) {
 Status FileWriter::apply_request(const WriteRequest& request) {
   if (request.mode == WriteMode::kSync) return sync_file();
   if (request.mode == WriteMode::kSetTime) return set_modification_time(request);
+  if (request.mode == WriteMode::kSetPermissions) return set_permissions(request.creation_permissions);
   if (!request.is_continuation) has_call_effect_ = false;
   const bool is_dependent = request.is_continuation || request.needs_earlier_requests;
   if (!is_dependent) staged_.reset();
@@ -179,11 +180,10 @@ Status FileWriter::replace_file(const WriteRequest& request) {
     auto new_file = StagedFile::create_for(lookup_.target, request.creation_permissions);
     if (!new_file) return forward_error(new_file);
     new_file_ = std::move(*new_file);
-    if (Status status = new_file_->skip_bytes(request.offset); !status) return status;
-  }
-  if (!new_file_ || new_file_->get_size() != request.offset)
+  } else if (!new_file_ || new_file_->get_size() != request.offset) {
     return make_error(EIO, "the part of the new content before offset {} is missing", request.offset);
-  Status status = new_file_->append_data(request.data);
+  }
+  Status status = new_file_->write_data(request.data, request.offset);
   if (!status || request.mode == WriteMode::kStage) return status;
   return std::exchange(new_file_, nullptr)->install_file([&](const InodePointer& inode) {
     file_.record_replacement(inode, request.arrival_time);
@@ -245,6 +245,14 @@ Status FileWriter::set_modification_time(const WriteRequest& request) {
   const std::array<timespec, 2> times{time.tv_nsec == UTIME_NOW ? time : timespec{0, UTIME_OMIT}, time};
   const std::string path = fmt::format("/proc/self/fd/{}", file_.get_inode()->get_descriptor());
   return utimensat(AT_FDCWD, path.c_str(), times.data(), 0) == 0 ? Status() : make_system_error("utimensat");
+}
+
+Status FileWriter::set_permissions(mode_t permissions) {
+  if (!writable_) return make_error(EIO, "the open of the file has failed");
+  // As a local descriptor does, this open stays writable.
+  if (Status status = (permissions & S_IWUSR) == 0 ? writable_->keep_descriptors() : Status(); !status)
+    return status;
+  return writable_->get_inode()->set_permissions(permissions);
 }
 
 Status FileWriter::sync_file() const {

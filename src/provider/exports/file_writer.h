@@ -36,12 +36,13 @@ class FileWriter {
   Status pin_new_file(const Inode& directory, const std::string& name, const FileDescriptor& file);
   Status check_write_access() const;
   Status set_modification_time(const WriteRequest& request);
+  Status set_permissions(mode_t permissions);
   Status sync_file() const;
 
   const FileLookup& lookup_;
   PinnedFile& file_;
   const uint64_t ordering_key_;
-  std::shared_ptr<const WritableInode> writable_;
+  std::shared_ptr<WritableInode> writable_;
   std::shared_ptr<StagedWrites> staged_;       // For the same inode.
   std::unique_ptr<StagedFile> new_file_;       // For a rename.
   std::optional<uint64_t> repeated_size_ = 0;  // Of the appends, until one differs from the file's start.

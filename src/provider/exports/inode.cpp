@@ -183,6 +183,11 @@ Result<FileDescriptor> Inode::open_file(int flags, Blocking blocking) const {
   return file;
 }
 
+Status Inode::set_permissions(mode_t permissions) const {
+  return chmod(get_descriptor_path(descriptor_).c_str(), permissions) == 0 ? Status()
+                                                                           : make_system_error("chmod");
+}
+
 Result<FileReader> FileReader::open_inode(const Inode& inode, Blocking blocking) {
   Result<FileDescriptor> file = inode.open_file(O_RDONLY, blocking);
   if (!file) return forward_error(file);

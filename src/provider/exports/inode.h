@@ -60,6 +60,8 @@ class Inode {
   Result<InodePointer> pin_child(const std::string& name, Blocking blocking) const;
   // Opens the pinned file, even if it has since been renamed or removed. Refuses all but regular files.
   Result<FileDescriptor> open_file(int flags, Blocking blocking) const;
+  // As chmod. Blocks.
+  Status set_permissions(mode_t permissions) const;
 
  private:
   FileDescriptor descriptor_;

@@ -22,7 +22,7 @@ Status sync_directory(const Inode& directory, const FileDescriptor& file) {
   Status status;
   if (opened) {
     status = sync_descriptor(opened);
-  } else if (syncfs(file.get()) != 0) {  // A writable directory need not be readable.
+  } else if (file && syncfs(file.get()) != 0) {  // A writable directory need not be readable.
     status = make_system_error("syncfs");
   }
   return status ? status : make_error(EINPROGRESS, "cannot flush the directory: {}", status.error().message);
@@ -90,14 +90,16 @@ Status StagedFile::try_copy_target_access() const {
   return copy_access_rights(**original, file_);
 }
 
-Status StagedFile::append_data(std::string_view data) {
-  size_ += data.size();
-  return write_all(file_.get(), data);
-}
-
-Status StagedFile::skip_bytes(uint64_t size) {
-  size_ += size;
-  return write_at_offset(file_.get(), {}, size_);
+Status StagedFile::write_data(std::string_view data, uint64_t offset) {
+  constexpr size_t kMinWritebackBytes = 256 << 10;
+  const size_t size = data.size();
+  size_ = std::max(size_, offset + size);
+  if (lseek(file_.get(), static_cast<off_t>(offset), SEEK_SET) < 0) return make_system_error("lseek");
+  if (Status status = write_all(file_.get(), data); !status) return status;
+  // The storage then works during the transfer, instead of at the fsync after it.
+  if (size >= kMinWritebackBytes)
+    sync_file_range(file_.get(), static_cast<off_t>(offset), static_cast<off_t>(size), SYNC_FILE_RANGE_WRITE);
+  return {};
 }
 
 Status StagedFile::install_file(const std::function<void(const InodePointer&)>& on_renamed) {

@@ -15,8 +15,9 @@ Status write_at_offset(int descriptor, std::string_view data, uint64_t offset);
 
 // As fsync, but succeeds for a file without storage, as in sysfs.
 Status sync_descriptor(const FileDescriptor& file);
-// Makes the new name of `file` in `directory` survive a power loss. A failure is EINPROGRESS.
-Status sync_directory(const Inode& directory, const FileDescriptor& file);
+// Makes the new names in `directory` survive a power loss. If it is not readable, that needs a `file` on its
+// file system. A failure is EINPROGRESS.
+Status sync_directory(const Inode& directory, const FileDescriptor& file = {});
 
 // The next content of a file, in a temporary file beside it. Where the file system has O_TMPFILE, that file
 // has no name until it is complete, so even a crash leaves nothing behind. The destructor discards the
@@ -32,9 +33,7 @@ class StagedFile {
 
   uint64_t get_size() const { return size_; }
   // After an error, the file must be discarded.
-  Status append_data(std::string_view data);
-  // Adds a hole, which counts only if data follows it.
-  Status skip_bytes(uint64_t size);
+  Status write_data(std::string_view data, uint64_t offset);
   // Flushes the content to storage, renames it to the target, calls `on_renamed` and flushes the directory.
   // After an error other than EINPROGRESS, the target is unchanged.
   Status install_file(const std::function<void(const InodePointer&)>& on_renamed);

@@ -12,6 +12,8 @@ namespace {
 constexpr uint64_t kMinBufferBytes = uint64_t{1} << 20;
 // One system call appends this much, so no other process's append comes between these bytes.
 constexpr uint64_t kMaxAppendBytes = uint64_t{16} << 20;
+// A file that has these bytes before its old end is taken to have only grown.
+constexpr uint64_t kOldEndBytes = 4096;
 
 struct Replacements {
   std::mutex mutex;
@@ -38,6 +40,24 @@ Result<FileDescriptor> open_unnamed_file(const InodePointer& directory) {
   return file;
 }
 
+Digest compute_end_digest(FileReader& reader, uint64_t end) {
+  const uint64_t size = std::min(end, kOldEndBytes);
+  return compute_digest(reader.read_bytes(end - size, size).value_or(""));
+}
+
+// Whether `reader` has the bytes of `file` in a range. A hole matches any bytes, because another commit of
+// the same content may have yet to fill it.
+bool has_staged_range(FileReader& reader, const FileDescriptor& file, uint64_t begin, uint64_t end) {
+  for (; begin < end; begin += kMinBufferBytes) {
+    const std::string bytes = reader.read_bytes(begin, std::min(end - begin, kMinBufferBytes)).value_or("");
+    std::string staged(bytes.size(), '\0');
+    if (pread(file.get(), staged.data(), staged.size(), static_cast<off_t>(begin)) != std::ssize(staged) ||
+        !std::ranges::equal(bytes, staged, [](char byte, char other) { return byte == other || byte == 0; }))
+      return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 std::shared_ptr<StagedWrites> StagedWrites::create_for(Kind kind, uint64_t ordering_key,
@@ -45,6 +65,7 @@ std::shared_ptr<StagedWrites> StagedWrites::create_for(Kind kind, uint64_t order
                                                        std::shared_ptr<const WritableInode> target) {
   std::shared_ptr<StagedWrites> staged(new StagedWrites(kind, std::move(directory), std::move(target)));
   if (kind == Kind::kAppend) return staged;
+  staged->record_old_end();
   const std::scoped_lock lock(get_replacements().mutex);
   std::erase_if(get_replacements().by_key, [](const auto& entry) { return entry.second.expired(); });
   get_replacements().by_key.emplace(ordering_key, staged);
@@ -100,11 +121,57 @@ Status StagedWrites::commit_writes() {
   const bool is_append = kind_ == Kind::kAppend;
   commit_status_ = target_->change_file(is_append, [&](const FileDescriptor& target) -> Status {
     if (is_append) return mark_unknown(move_range(target, 0, size_));
-    if (ftruncate(target.get(), 0) != 0) return make_system_error("ftruncate");
-    return mark_unknown(replace_content(target));
+    const uint64_t own_size = size_;
+    if (Status status = stage_later_bytes(); !status) return status;
+    // While a job appends, the file gets its final size at once, so that the copy overwrites no further
+    // append.
+    const bool is_growing = size_ > own_size;
+    if (ftruncate(target.get(), is_growing ? static_cast<off_t>(size_) : 0) != 0)
+      return make_system_error("ftruncate");
+    if (is_growing && lseek(target.get(), 0, SEEK_SET) < 0) return mark_unknown(make_system_error("lseek"));
+    return mark_unknown(is_growing ? move_range(target, 0, size_) : replace_content(target));
   });
   file_.reset();
   return *commit_status_;
+}
+
+void StagedWrites::record_old_end() {
+  Result<FileReader> reader = FileReader::open_inode(*target_->get_inode(), Blocking::kAllowed);
+  if (!reader) return;
+  old_size_ = reader->get_size();
+  old_end_digest_ = compute_end_digest(*reader, old_size_);
+}
+
+// Returns the offset from which the target has bytes that are neither old nor staged, unless it has been
+// rewritten. It has the staged ones if it is their source, or if another member has committed to the same
+// file.
+std::optional<uint64_t> StagedWrites::find_later_bytes(FileReader& reader) const {
+  const uint64_t size = reader.get_size();
+  const bool was_truncated = size < old_size_;
+  const bool has_old_end = !was_truncated && compute_end_digest(reader, old_size_) == old_end_digest_;
+  if (has_old_end)
+    return has_staged_range(reader, file_, old_size_, std::min(size, size_)) ? std::max(old_size_, size_)
+                                                                             : old_size_;
+  // Without any staged byte, only the size shows that the old content is gone.
+  const bool has_staged_bytes =
+      (was_truncated || size_ > 0) && size > size_ && has_staged_range(reader, file_, 0, size_);
+  return has_staged_bytes && (was_truncated || size_ >= old_size_) ? std::optional(size_) : std::nullopt;
+}
+
+// Ends with a read that finds nothing, so that only an append between two system calls is lost.
+Status StagedWrites::stage_later_bytes() {
+  constexpr uint64_t kMaxFurtherReadCount = 1000;  // A job may append as fast as this copies.
+  Result<FileReader> reader = FileReader::open_inode(*target_->get_inode(), Blocking::kAllowed);
+  std::optional<uint64_t> offset = reader ? find_later_bytes(*reader) : std::nullopt;
+  for (uint64_t further_count = 0; offset && further_count < kMaxFurtherReadCount;) {
+    const Result<std::string> bytes = reader->read_bytes(*offset, kMinBufferBytes);
+    if (!bytes) return forward_error(bytes);
+    if (bytes->empty()) break;
+    if (Status status = write_data(*bytes, size_); !status) return status;
+    *offset += bytes->size();
+    further_count += *offset > reader->get_size() ? 1 : 0;
+  }
+  return {};
 }
 
 // Keeps the holes.

@@ -2,6 +2,7 @@
 // the getters.
 #pragma once
 
+#include "base/common/digest.h"
 #include "provider/exports/location.h"
 #include "provider/exports/writable_inode.h"
 
@@ -30,8 +31,9 @@ class StagedWrites {
   // After an error of these two, the object must be discarded.
   Status write_data(std::string_view data, uint64_t offset);
   Status set_size(uint64_t size);
-  // Copies the bytes into the target's inode. A further call only repeats the status. After an error other
-  // than EINPROGRESS, the target is unchanged.
+  // Copies the bytes into the target's inode. A replacement counts as having happened at its creation, so
+  // what others have appended since then follows it. A further call only repeats the status. After an error
+  // other than EINPROGRESS, the target is unchanged.
   Status commit_writes();
 
  private:
@@ -39,6 +41,9 @@ class StagedWrites {
       : kind_(kind), directory_(std::move(directory)), target_(std::move(target)) {}
 
   Status open_temporary_file();
+  void record_old_end();
+  std::optional<uint64_t> find_later_bytes(FileReader& reader) const;
+  Status stage_later_bytes();
   Status replace_content(const FileDescriptor& target) const;
   Status move_range(const FileDescriptor& target, uint64_t begin, uint64_t end) const;
 
@@ -47,6 +52,8 @@ class StagedWrites {
   const std::shared_ptr<const WritableInode> target_;
   FileDescriptor file_;  // Open from the first byte until the commit.
   uint64_t size_ = 0;
+  uint64_t old_size_ = 0;  // Of the target, at the creation of a replacement.
+  Digest old_end_digest_;  // Of its last bytes.
   std::optional<Status> commit_status_;
 };
 

@@ -2,16 +2,21 @@
 
 namespace tgfs {
 
-Result<std::shared_ptr<const WritableInode>> WritableInode::open_inode(const InodePointer& inode) {
-  if (Status status = inode->check_identity(); !status) return forward_error(status);
-  const std::shared_ptr<WritableInode> writable(new WritableInode(inode));
-  if (!inode->is_on_fuse()) return writable;
-  Result<FileDescriptor> appending_file = inode->open_file(O_WRONLY | O_APPEND, Blocking::kAllowed);
+Result<std::shared_ptr<WritableInode>> WritableInode::open_inode(const InodePointer& inode) {
+  std::shared_ptr<WritableInode> writable(new WritableInode(inode));
+  return inode->check_identity()
+      .and_then([&] { return inode->is_on_fuse() ? writable->keep_descriptors() : Status(); })
+      .map([&] { return writable; });
+}
+
+Status WritableInode::keep_descriptors() {
+  if (appending_file_) return {};
+  Result<FileDescriptor> appending_file = inode_->open_file(O_WRONLY | O_APPEND, Blocking::kAllowed);
   if (!appending_file) return forward_error(appending_file);
-  writable->appending_file_ = std::move(*appending_file);
+  appending_file_ = std::move(*appending_file);
   // An append-only file refuses this open.
-  writable->positioned_file_ = inode->open_file(O_WRONLY, Blocking::kAllowed).value_or(FileDescriptor());
-  return writable;
+  positioned_file_ = inode_->open_file(O_WRONLY, Blocking::kAllowed).value_or(FileDescriptor());
+  return {};
 }
 
 WritableInode::~WritableInode() {

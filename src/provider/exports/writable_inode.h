@@ -14,13 +14,15 @@ inline Status mark_unknown(const Status& status) {
 // that would show a replacement. Only an open descriptor pins a file there, so this object keeps some.
 class WritableInode {
  public:
-  static Result<std::shared_ptr<const WritableInode>> open_inode(const InodePointer& inode);
+  static Result<std::shared_ptr<WritableInode>> open_inode(const InodePointer& inode);
 
   WritableInode(const WritableInode&) = delete;
   WritableInode& operator=(const WritableInode&) = delete;
   ~WritableInode();
 
   const InodePointer& get_inode() const { return inode_; }
+  // Makes later changes independent of the file's name and permissions.
+  Status keep_descriptors();
   // Calls `change` with a descriptor, and closes that. `is_append` selects O_APPEND.
   Status change_file(bool is_append, const std::function<Status(const FileDescriptor&)>& change) const;
 
@@ -28,7 +30,7 @@ class WritableInode {
   explicit WritableInode(InodePointer inode) : inode_(std::move(inode)) {}
 
   const InodePointer inode_;
-  FileDescriptor positioned_file_;  // These two are open only on FUSE.
+  FileDescriptor positioned_file_;  // These two are open after keep_descriptors.
   FileDescriptor appending_file_;
 };
 

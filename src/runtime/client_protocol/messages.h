@@ -47,8 +47,9 @@ struct StatRequest {
     std::optional<uint64_t> size;
     Undecided undecided;  // Empty except for a mount.
     std::optional<FileVersion> version;
+    std::optional<uint32_t> permissions;
     bool is_predicted = false;
-    TGFS_FIELDS(attributes, size, undecided, version, is_predicted)
+    TGFS_FIELDS(attributes, size, undecided, version, permissions, is_predicted)
   };
 };
 
@@ -155,7 +156,7 @@ enum class ChangeKind : uint8_t {
   kAllocate,
   kSetTime,
   kRefuseRead,
-  kRecordRefusedChmod,
+  kSetPermissions,
   kQuerySize,
 };
 

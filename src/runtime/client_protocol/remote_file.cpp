@@ -134,8 +134,8 @@ void RemoteFile::set_report(std::string report, std::string_view name, const std
 
 void RemoteFile::apply_change(ChangeRequest request, Completion<uint64_t> on_done) {
   const ChangeKind kind = request.kind;
-  const bool is_bookkeeping = kind == ChangeKind::kQuerySize || kind == ChangeKind::kRecordRefusedChmod ||
-                              (kind == ChangeKind::kApplyOpenFlags && is_select_file_);
+  const bool is_bookkeeping =
+      kind == ChangeKind::kQuerySize || (kind == ChangeKind::kApplyOpenFlags && is_select_file_);
   const bool has_effect = kind == ChangeKind::kWrite || (!traits_.has_repeatable_writes && !is_bookkeeping);
   if (permanent_refusal_ && has_effect) return on_done(tl::unexpected(*permanent_refusal_));
   if (kind == ChangeKind::kWrite) {
@@ -158,8 +158,10 @@ void RemoteFile::apply_change(ChangeRequest request, Completion<uint64_t> on_don
   // No caller waits for the last close of a mount's file.
   if (kind == ChangeKind::kFinish && is_on_mount_) options.timeout = kNoTimeout;
   if (has_effect) options.on_unknown_outcome = [response] { response->is_unknown = true; };
-  if (kind == ChangeKind::kWrite && !traits_.has_mount_writer && !opened_->unknown_report.empty() &&
-      request.data.size() <= kMaxWriteBytes && ::getentropy(&request.tag.id, sizeof request.tag.id) == 0) {
+  // The nodes' record of a name's change may be that of its check.
+  if (kind == ChangeKind::kWrite && !traits_.has_mount_writer && (flags_ & kNameFlag) == 0 &&
+      !opened_->unknown_report.empty() && request.data.size() <= kMaxWriteBytes &&
+      ::getentropy(&request.tag.id, sizeof request.tag.id) == 0) {
     request.tag.previous_operation = last_report_number_;
     options.on_recovery = [response] { response->is_recovered = true; };
   }

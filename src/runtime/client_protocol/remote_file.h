@@ -50,6 +50,7 @@ class RemoteFile : public std::enable_shared_from_this<RemoteFile> {
   const std::optional<Error>& get_read_failure() const { return read_failure_; }
   // True if the next read continues the report of a write.
   bool has_pending_report() const { return report_cursor_.has_value(); }
+  const std::string& get_report() const { return report_; }
   bool has_pending_change() const { return pending_change_count_ > 0; }
   bool has_changed() const { return has_changed_; }
   // Makes the next read of a pending report start at its beginning.

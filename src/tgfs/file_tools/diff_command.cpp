@@ -47,8 +47,11 @@ Status print_differences(std::span<const ContentClass> versions, uint64_t member
 }
 
 Result<ExitStatus> run_diff(client::Session& session, const DiffArguments& arguments) {
-  const Result<GroupReport> report =
-      read_group(session, arguments.selection, arguments.file, ":filter=classes");
+  // Only `classes` tells two functions of one name apart in a job's stacks.
+  const bool has_digests = arguments.is_brief && (!is_group_path(arguments.file) ||
+                                                  arguments.file.find("/files/") != std::string::npos);
+  const Result<GroupReport> report = read_group(session, arguments.selection, arguments.file,
+                                                has_digests ? ":filter=digest" : ":filter=classes");
   if (!report) return forward_error(report);
   const std::vector<ContentClass> versions = report->get_classes();
   if (const Status status = print_differences(versions, report->get_member_count(), arguments); !status)
@@ -67,7 +70,12 @@ void add_diff_command(CommandLine& command_line) {
   command.add_option("FILE", arguments->file, kFileHelp)->required();
   command.add_option("-U,--unified", arguments->context_line_count, "The number of context lines.")
       ->capture_default_str();
-  command.add_flag("-q,--brief", arguments->is_brief, "Prints only which nodes differ.");
+  const auto set_brief = [arguments, timeout = command.get_option("--timeout")] {
+    arguments->is_brief = true;
+    if (timeout->count() == 0) arguments->selection.timeout = "60s";  // The files may be large.
+  };
+  command.add_flag_callback("-q,--brief", set_brief,
+                            "Prints only which nodes differ, for files of any size.");
   command.add_flag("--exit-code", arguments->should_fail_on_difference,
                    "Exits with status 1 if the copies differ.");
 }

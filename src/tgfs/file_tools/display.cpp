@@ -32,10 +32,10 @@ std::string abbreviate_members(std::string_view members) {
   return is_terminal ? abbreviate_set(members) : std::string(members);
 }
 
-void print_problems(std::span<const Problem> problems) {
+void print_problems(std::span<const Problem> problems, std::string_view file) {
   for (const Problem& problem : problems) {
-    print_diagnostic(fmt::format("{}: {} ({})", problem.members, escape_control_characters(problem.message),
-                                 problem.error_name));
+    print_diagnostic(fmt::format("{}{}{}: {} ({})", file, file.empty() ? "" : ": ", problem.members,
+                                 escape_control_characters(problem.message), problem.error_name));
   }
 }
 

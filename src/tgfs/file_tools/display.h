@@ -20,8 +20,8 @@ void append_line(std::string& output, std::string_view line);
 // Returns `members`, visibly shortened if it is long and standard output is a terminal.
 std::string abbreviate_members(std::string_view members);
 
-// Prints to standard error.
-void print_problems(std::span<const Problem> problems);
+// Prints to standard error. Each line starts with `file`, unless that is empty.
+void print_problems(std::span<const Problem> problems, std::string_view file = {});
 
 // Prints the problems of `report`, and returns the exit status that they imply.
 ExitStatus conclude_report(const GroupReport& report);

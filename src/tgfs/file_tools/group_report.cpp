@@ -80,6 +80,8 @@ nlohmann::json parse_document(const Bytes& bytes, std::vector<Bytes>& sets) {
   return document;
 }
 
+}  // namespace
+
 Result<GroupReport> parse_report(const Bytes& bytes) try {
   std::vector<Bytes> long_sets;
   GroupReport report = make_report(parse_document(bytes, long_sets));
@@ -88,8 +90,6 @@ Result<GroupReport> parse_report(const Bytes& bytes) try {
 } catch (const nlohmann::json::exception& error) {
   return make_error(EBADMSG, "invalid result: {}", error.what());
 }
-
-}  // namespace
 
 std::vector<NameRun> parse_runs(const std::string& set) {
   return NameSet::parse(set).map(&NameSet::get_runs).value_or(std::vector<NameRun>());

@@ -55,6 +55,7 @@ std::vector<NameRun> parse_runs(const std::string& set);
 // Derives the problems. Throws if `document` lacks a key of a result.
 GroupReport make_report(nlohmann::json document);
 
+Result<GroupReport> parse_report(const Bytes& bytes);
 Result<GroupReport> read_report(client::File& file);
 Result<GroupReport> write_and_parse_report(client::File& file, std::string_view data, uint64_t offset = 0);
 

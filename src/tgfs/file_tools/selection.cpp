@@ -18,19 +18,33 @@ size_t find_selector_end(std::string_view path) {
   return std::string_view::npos;
 }
 
-bool is_group_path(std::string_view file) {
-  const std::string_view root = file.substr(0, file.find('/'));
-  const bool is_in_namespace = root == "nodes" || root == "jobs" || root == "views" || root == "groups";
-  return is_in_namespace && find_selector_end(file) != std::string_view::npos;
-}
-
 Result<std::string> add_options(const Selection& selection, std::string path, std::string_view options) {
   if (selection.nodes != "all")
     return make_error(EINVAL, "--nodes cannot be combined with the selector in {:?}", path);
   return path.insert(find_selector_end(path), selection.format_options().append(options));
 }
 
+// Names the exports if `file` is missing.
+tl::unexpected<Error> explain_error(client::Session& session, const std::string& file, const Error& error) {
+  if (error.code != ENOENT || is_group_path(file)) return tl::unexpected(error);
+  const Result<client::DirectoryListing> exports = session.list_directory("nodes/@all/files");
+  if (!exports) return tl::unexpected(error);
+  std::vector<std::string> names;
+  for (const DirectoryEntry& entry : exports->entries) names.push_back(entry.name);
+  if (names.empty())
+    return make_error(ENOENT, "{}: the session has no exports; start it with `tgfs up --export NAME=DIR`",
+                      file);
+  return make_error(ENOENT, "{}: not found on any selected node (the path starts with an export: {})", file,
+                    fmt::join(names, ", "));
+}
+
 }  // namespace
+
+bool is_group_path(std::string_view file) {
+  const std::string_view root = file.substr(0, file.find('/'));
+  const bool is_in_namespace = root == "nodes" || root == "jobs" || root == "views" || root == "groups";
+  return is_in_namespace && find_selector_end(file) != std::string_view::npos;
+}
 
 std::string Selection::format_options() const { return ":format=json" + format_option("timeout", timeout); }
 
@@ -61,25 +75,37 @@ Result<std::string> build_export_path(const Selection& selection, std::string_vi
   return add_options(selection, fmt::format("nodes/{}/{}/{}", selector, tree, parts[3]), options);
 }
 
+Result<std::string> build_group_path(const Selection& selection, const std::string& file,
+                                     std::string_view options) {
+  return is_group_path(file) ? add_options(selection, file, options)
+                             : build_export_path(selection, "files", file, options);
+}
+
+Result<bool> names_directory(client::Session& session, const std::string& path) {
+  if (path.ends_with('/') || path.ends_with("/.")) return true;
+  const Result<tgfs_status> status = session.stat_path(path);
+  // After EHOSTUNREACH, only nodes that will miss the change too may have it.
+  if (status || status.error().code == ENOENT || status.error().code == EHOSTUNREACH)
+    return status && status->is_directory;
+  return forward_error(status);
+}
+
+Result<GroupReport> change_names(client::Session& session, const std::string& path, const std::string& file,
+                                 const NameChange& change) {
+  const client_protocol::NameOutcome outcome = session.change_name(path, change);
+  if (outcome.report.empty() && !outcome.status) return explain_error(session, file, outcome.status.error());
+  return parse_report(make_bytes(outcome.report));
+}
+
 Result<client::File> open_group(client::Session& session, const std::string& path, const std::string& file,
                                 int flags) {
   Result<client::File> group = session.open_file(path, flags);
-  if (group || group.error().code != ENOENT || is_group_path(file)) return group;
-  const Result<client::DirectoryListing> exports = session.list_directory("nodes/@all/files");
-  if (!exports) return group;
-  std::vector<std::string> names;
-  for (const DirectoryEntry& entry : exports->entries) names.push_back(entry.name);
-  if (names.empty())
-    return make_error(ENOENT, "{}: the session has no exports; start it with `tgfs up --export NAME=DIR`",
-                      file);
-  return make_error(ENOENT, "{}: not found on any selected node (the path starts with an export: {})", file,
-                    fmt::join(names, ", "));
+  return group ? std::move(group) : explain_error(session, file, group.error());
 }
 
 Result<GroupReport> read_group(client::Session& session, const Selection& selection, const std::string& file,
                                std::string_view options) {
-  const Result<std::string> path = is_group_path(file) ? add_options(selection, file, options)
-                                                       : build_export_path(selection, "files", file, options);
+  const Result<std::string> path = build_group_path(selection, file, options);
   if (!path) return forward_error(path);
   Result<client::File> group = open_group(session, *path, file, O_RDONLY | TGFS_O_READ_AT_OPEN);
   if (!group) return forward_error(group);

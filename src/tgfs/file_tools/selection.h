@@ -42,6 +42,9 @@ CLI::App& add_tool(CommandLine& command_line, const std::string& name, const std
   return command;
 }
 
+// Whether `file` is a path of the namespace with a selector, rather than `EXPORT/PATH`.
+bool is_group_path(std::string_view file);
+
 // Returns the selector option `:key=value`, with `value` escaped.
 std::string format_option(std::string_view key, std::string_view value);
 
@@ -52,6 +55,17 @@ std::string escape_literal_path(const std::string& path);
 // `nodes/@NODES/files/EXPORT/PATH`.
 Result<std::string> build_export_path(const Selection& selection, std::string_view tree,
                                       const std::string& file, std::string_view options);
+
+// As build_export_path in `files`, but `file` may also be any path of the namespace with a selector.
+Result<std::string> build_group_path(const Selection& selection, const std::string& file,
+                                     std::string_view options = "");
+
+// Whether the destination `path` of a copy or move stands for a directory to put the source in.
+Result<bool> names_directory(client::Session& session, const std::string& path);
+
+// Applies `change` to `path`, which is a group path for `file`. A failure without a report is an error.
+Result<GroupReport> change_names(client::Session& session, const std::string& path, const std::string& file,
+                                 const NameChange& change);
 
 // Opens an exported file or a group path. A missing file gets an error that names the exports.
 Result<client::File> open_group(client::Session& session, const std::string& path, const std::string& file,

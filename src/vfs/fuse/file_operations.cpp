@@ -85,6 +85,9 @@ void open_file(fuse_req_t request, const InodePointer& inode, fuse_file_info* in
   const int flags = info->flags;
   const auto reply = [&state, request, inode, flags](FilePointer file) {
     fuse_file_info opened = add_file(request, inode, flags, std::move(file));
+    if (!is_opened_for_writing(flags) && inode->status.permissions && has_selector(inode->path))
+      state.sources.record_merged_read(fuse_req_ctx(request)->pid, inode->path);
+    if (inode->status.size) state.sources.forget_lookup(fuse_req_ctx(request)->pid);
     guard_cache(state, *inode, flags);
     inode->has_end_marker = false;
     // The kernel resets the size after O_TRUNC.

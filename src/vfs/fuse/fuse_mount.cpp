@@ -83,6 +83,7 @@ class SessionMount final : public FuseMount {
     fuse_lowlevel_ops operations{.init = negotiate_features};
     fuse::add_lookup_operations(operations);
     fuse::add_directory_operations(operations);
+    fuse::add_name_operations(operations);
     fuse::add_file_operations(operations);
     fuse::add_read_operations(operations);
     fuse::add_write_operations(operations);

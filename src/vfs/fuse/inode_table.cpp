@@ -46,6 +46,7 @@ InodePointer InodeTable::add_lookup(const InodePointer& parent, std::string path
   // A listing and a predicted lookup have no version.
   const std::optional<FileVersion> last_version = std::exchange(inode->status, status).version;
   if (!status.version) inode->status.version = last_version;
+  if (!status.permissions && last_version) inode->status.permissions = last_version->permissions;
   if (is_directory(status) && parent && parent->open_count == 0)
     inode->retention = std::max(inode->retention, Retention::kNamed);
   return inode;
@@ -55,6 +56,25 @@ void InodeTable::forget_lookups(fuse_ino_t id, uint64_t lookup_count) {
   const auto found = inodes_.find(id);
   if (found != inodes_.end() && (found->second->lookup_count -= lookup_count) == 0)
     erase_inode(*found->second);
+}
+
+void InodeTable::rename_inodes(const std::string& source, const std::string& destination,
+                               const InodePointer& new_parent) {
+  if (source == destination) return;
+  unlink_directory(destination);
+  for (const auto& [id, inode] : inodes_) {
+    std::string& path = inode->path;
+    if (!path.starts_with(source) || (path.size() > source.size() && path[source.size()] != '/')) continue;
+    const auto found = directories_.find(path);
+    const bool is_linked = found != directories_.end() && found->second == id;
+    if (is_linked) directories_.erase(found);
+    if (path == source) inode->parent = new_parent;
+    path.replace(0, source.size(), destination);
+    memory_.force_size(memory_.size() + destination.size() - source.size());
+    if (!is_linked) continue;
+    directories_.erase(path);  // Its key points into another inode.
+    directories_.emplace(path, id);
+  }
 }
 
 void InodeTable::erase_inode(const Inode& inode) {
@@ -118,6 +138,7 @@ struct stat make_stat(const Inode& inode) {
   const auto [type, is_writable] = inode.status.attributes;
   result.st_mode = get_file_format(type) | S_IRUSR | (is_writable ? S_IWUSR : 0) |
                    (type == FileType::kDirectory ? S_IXUSR : 0) | (type == FileType::kLink ? ACCESSPERMS : 0);
+  if (inode.status.permissions) result.st_mode = get_file_format(type) | *inode.status.permissions;
   result.st_nlink = 1;  // For a directory, tells find that the number of subdirectories is unknown.
   result.st_uid = user;
   result.st_gid = group;

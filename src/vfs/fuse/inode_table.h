@@ -56,6 +56,10 @@ class InodeTable {
   void forget_lookups(fuse_ino_t id, uint64_t lookup_count);
   // Makes the next lookup of `path` create an inode: the kernel refuses to reuse that of a removed directory.
   void unlink_directory(const std::string& path) { directories_.erase(path); }
+  // Gives the inodes at and below `source` their new paths, because descriptors and working directories move
+  // too.
+  void rename_inodes(const std::string& source, const std::string& destination,
+                     const InodePointer& new_parent);
 
  private:
   void erase_inode(const Inode& inode);

@@ -25,14 +25,6 @@ std::string escape_link_target(const std::string& target) {
   return absl::StrReplaceAll('/' + target, {{"/@", "/@@"}}).substr(1);
 }
 
-void reply_entry(fuse_req_t request, const InodePointer& parent, const std::string& path,
-                 const PathStatus& status) {
-  MountState& state = get_state(request);
-  fuse_entry_param entry = add_entry(state, parent, path, status);
-  if (status.size) entry.attr_timeout = kSizeTimeoutSeconds;
-  if (fuse_reply_entry(request, &entry) != 0) state.inodes.forget_lookups(entry.ino, 1);
-}
-
 void look_up_entry(fuse_req_t request, const InodePointer& parent, const char* name) {
   MountState& state = get_state(request);
   const std::string path = parent->get_child_path(name);
@@ -82,7 +74,8 @@ void stat_open_file(fuse_req_t request, const InodePointer& inode, bool is_seek)
     // A file of `upload/` cannot be read, and has no version.
     if (!version && version.error().code != EINVAL && (version.error().code != EACCES || !may_be_upload))
       return reply(forward_error(version));
-    if (version) inode->status = {inode->status.attributes, version->size, {}, *version};
+    if (version)
+      inode->status = {inode->status.attributes, version->size, {}, *version, version->permissions};
     reply({});
   });
 }
@@ -110,40 +103,36 @@ void check_access(fuse_req_t request, const InodePointer& inode, int mask) {
   MountState& state = get_state(request);
   if (is_directory(inode->status)) inode->retention = Retention::kEntered;  // chdir sends this request.
   const auto reply = [request, mask](const FileStatus& status) {
-    const int allowed = R_OK | (status.attributes.is_writable ? W_OK : 0) | (is_directory(status) ? X_OK : 0);
+    // The node server is taken to be the owner, as `stat` shows.
+    const uint32_t permissions = status.permissions.value_or(0);
+    const bool is_executable = is_directory(status) || (status.size && (permissions & S_IXUSR) != 0);
+    const int allowed = R_OK | (status.attributes.is_writable ? W_OK : 0) | (is_executable ? X_OK : 0);
     fuse_reply_err(request, (mask & ~allowed) == 0 ? 0 : EACCES);
   };
   state.file_system.stat_path(inode->path, make_callback<PathStatus>(request, OnInterrupt::kFail, reply));
 }
 
-void make_directory(fuse_req_t request, const InodePointer& parent, const char* name, mode_t /*mode*/) {
-  MountState& state = get_state(request);
-  const auto reply = [request, parent, text = std::string(name)] {
-    look_up_entry(request, parent, text.c_str());
-  };
-  state.file_system.make_directory(parent->get_child_path(name),
-                                   make_callback<void>(request, OnInterrupt::kContinue, reply));
-}
-
-void remove_directory(fuse_req_t request, const InodePointer& parent, const char* name) {
-  MountState& state = get_state(request);
-  const std::string path = parent->get_child_path(name);
-  state.file_system.remove_directory(
-      path, make_callback<void>(request, OnInterrupt::kContinue, [&state, request, path] {
-        state.inodes.unlink_directory(path);
-        fuse_reply_err(request, 0);
-      }));
-}
-
 }  // namespace
+
+void reply_entry(fuse_req_t request, const InodePointer& parent, const std::string& path,
+                 const PathStatus& status) {
+  MountState& state = get_state(request);
+  fuse_entry_param entry = add_entry(state, parent, path, status);
+  if (status.size) entry.attr_timeout = kSizeTimeoutSeconds;
+  if (status.size) state.sources.record_lookup(fuse_req_ctx(request)->pid, path);
+  if (fuse_reply_entry(request, &entry) != 0) state.inodes.forget_lookups(entry.ino, 1);
+}
+
+bool has_selector(std::string_view path) {
+  return absl::StrContains(absl::StrReplaceAll(std::string(path), {{"/@@", "/_"}}), "/@");
+}
 
 std::string get_lookup_path(std::string path) {
   constexpr std::string_view kPrefix = "/nodes/";
   constexpr std::string_view kFiles = "/files/";
   const size_t index = path.starts_with(kPrefix) ? path.find('/', kPrefix.size()) : std::string::npos;
   if (index == std::string::npos || path.compare(index, kFiles.size(), kFiles) != 0) return path;
-  const bool has_selector = absl::StrContains(absl::StrReplaceAll(path, {{"/@@", "/_"}}), "/@");
-  return has_selector ? path : path.replace(index, kFiles.size(), "/links/");
+  return has_selector(path) ? path : path.replace(index, kFiles.size(), "/links/");
 }
 
 fuse_entry_param add_entry(MountState& state, const InodePointer& parent, std::string path,
@@ -175,8 +164,6 @@ void add_lookup_operations(fuse_lowlevel_ops& operations) {
   operations.getattr = pass_inode<get_attributes>;
   operations.readlink = pass_inode<read_link>;
   operations.access = pass_inode<check_access>;
-  operations.mkdir = pass_inode<make_directory>;
-  operations.rmdir = pass_inode<remove_directory>;
 }
 
 }  // namespace tgfs::fuse

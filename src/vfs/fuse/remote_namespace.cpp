@@ -31,13 +31,14 @@ void RemoteNamespace::query_status(std::string_view path, bool may_predict, Call
     return on_done(PathStatus{{*attributes}, /*is_predicted=*/true});
   if (path.empty() || path == "/groups" || path == "/results")
     return on_done(PathStatus{{kDirectoryAttributes}});
-  channel_.start_call(protocol::StatRequest{path, may_predict}, {protocol::get_path_timeout(path)},
-                      [on_done = std::move(on_done)](const Result<protocol::StatRequest::Reply>& result) {
-                        on_done(result.map([](const protocol::StatRequest::Reply& reply) {
-                          return PathStatus{{reply.attributes, reply.size, reply.undecided, reply.version},
-                                            reply.is_predicted};
-                        }));
-                      });
+  channel_.start_call(
+      protocol::StatRequest{path, may_predict}, {protocol::get_path_timeout(path)},
+      [on_done = std::move(on_done)](const Result<protocol::StatRequest::Reply>& result) {
+        on_done(result.map([](const protocol::StatRequest::Reply& reply) {
+          return PathStatus{{reply.attributes, reply.size, reply.undecided, reply.version, reply.permissions},
+                            reply.is_predicted};
+        }));
+      });
 }
 
 void RemoteNamespace::list_directory(std::string_view path, Callback<RemoteListing> on_done) {
@@ -55,12 +56,16 @@ void RemoteNamespace::list_directory(std::string_view path, Callback<RemoteListi
                       });
 }
 
-void RemoteNamespace::make_directory(std::string_view path, Callback<void> on_done) {
-  change_directory<protocol::MakeDirectoryRequest>(channel_, path, std::move(on_done));
-}
-
-void RemoteNamespace::remove_directory(std::string_view path, Callback<void> on_done) {
-  change_directory<protocol::RemoveDirectoryRequest>(channel_, path, std::move(on_done));
+void RemoteNamespace::change_name(std::string_view path, NameChange change, pid_t thread,
+                                  Callback<void> on_done) {
+  if (protocol::is_named_group_path(path) && change.action == NameAction::kMakeDirectory)
+    return change_directory<protocol::MakeDirectoryRequest>(channel_, path, std::move(on_done));
+  if (protocol::is_named_group_path(path) && change.action == NameAction::kRemoveDirectory)
+    return change_directory<protocol::RemoveDirectoryRequest>(channel_, path, std::move(on_done));
+  change.is_on_mount = true;
+  protocol::change_name(
+      channel_, path, change, protocol::MountCaller{.pid = thread},
+      [on_done = std::move(on_done)](const protocol::NameOutcome& outcome) { on_done(outcome.status); });
 }
 
 void change_file(RemoteFile& file, const protocol::ChangeRequest& request, Callback<void> on_done) {

@@ -3,6 +3,7 @@
 
 #include "protocol/front_end/group_service.h"
 #include "runtime/client_protocol/remote_file.h"
+#include "runtime/client_protocol/remote_name.h"
 
 namespace tgfs::fuse {
 
@@ -37,8 +38,8 @@ class RemoteNamespace {
                  Callback<FilePointer> on_done) {
     RemoteFile::open(channel_, path, flags, caller, std::move(on_done));
   }
-  void make_directory(std::string_view path, Callback<void> on_done);
-  void remove_directory(std::string_view path, Callback<void> on_done);
+  // Also makes and removes a named group. `thread` is the caller.
+  void change_name(std::string_view path, NameChange change, pid_t thread, Callback<void> on_done);
   const std::shared_ptr<MemoryBudget>& get_budget() const { return budget_; }
 
  private:

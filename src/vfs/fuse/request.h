@@ -5,6 +5,7 @@
 #include "vfs/fuse/interrupt_monitor.h"
 #include "vfs/fuse/read_replies.h"
 #include "vfs/fuse/remote_namespace.h"
+#include "vfs/fuse/thread_sources.h"
 #include "vfs/fuse/walk_timer.h"
 
 namespace tgfs::fuse {
@@ -38,7 +39,8 @@ struct MountState : std::enable_shared_from_this<MountState> {
       : file_system(std::move(served_file_system)),
         inodes(file_system.get_budget()),
         interrupts(loop),
-        read_replies(loop) {}
+        read_replies(loop),
+        sources(loop) {}
 
   RemoteNamespace file_system;
   fuse_session* session = nullptr;
@@ -47,6 +49,7 @@ struct MountState : std::enable_shared_from_this<MountState> {
   InodeTable inodes;
   InterruptMonitor interrupts;
   ReadReplies read_replies;
+  ThreadSources sources;
   // The reads that await the state of their guard page. See cache_guard.h.
   absl::flat_hash_map<fuse_req_t, std::function<void(bool)>> guard_checks;
   WalkTimer walk_timer;
@@ -113,6 +116,8 @@ inline uint64_t find_latest_handle(const MountState& state, const InodePointer& 
   return latest_key;
 }
 
+bool has_selector(std::string_view path);
+
 // Returns the path that has the type and the listing of the mount's `path`. Below the exports of one node,
 // that is its path in `links/`.
 std::string get_lookup_path(std::string path);
@@ -126,6 +131,10 @@ inline bool is_virtual_directory(std::string_view path, const PathStatus& status
 fuse_entry_param add_entry(MountState& state, const InodePointer& parent, std::string path,
                            const PathStatus& status);
 
+// Answers a lookup of `path`, or its creation.
+void reply_entry(fuse_req_t request, const InodePointer& parent, const std::string& path,
+                 const PathStatus& status);
+
 // Answers with the attributes that the inode has now, or with `size` instead of its own.
 void reply_attributes(fuse_req_t request, const Inode& inode, std::optional<uint64_t> size = std::nullopt);
 
@@ -134,6 +143,7 @@ void reply_seek_attributes(fuse_req_t request, const Inode& inode, uint64_t size
 
 void add_lookup_operations(fuse_lowlevel_ops& operations);
 void add_directory_operations(fuse_lowlevel_ops& operations);
+void add_name_operations(fuse_lowlevel_ops& operations);
 void add_file_operations(fuse_lowlevel_ops& operations);
 void add_read_operations(fuse_lowlevel_ops& operations);
 void add_write_operations(fuse_lowlevel_ops& operations);

@@ -114,17 +114,38 @@ Callback<void> make_attributes_callback(fuse_req_t request, const InodePointer& 
   });
 }
 
-// Supports the size and the modification time, and ignores the access time.
+// A descriptor for writing changes the files that it has pinned. Its mode comes from another file, as in `cp
+// -p`. Any other mode may derive from the one that the group has shown, as in `chmod +x`.
+void set_permissions(fuse_req_t request, const InodePointer& inode, uint32_t permissions) {
+  MountState& state = get_state(request);
+  const Callback<void> reply = [inode, permissions,
+                                send_reply = make_attributes_callback(request, inode)](const Status& status) {
+    if (status) inode->status.permissions = permissions;
+    send_reply(status);
+  };
+  const FileHandle* handle = find_writable_handle(state, inode);
+  if (handle != nullptr && handle->file->get_traits().has_mount_writer)
+    return change_file(*handle->file, {.kind = ChangeKind::kSetPermissions, .permissions = permissions},
+                       reply);
+  const NameChange change{
+      .action = NameAction::kSetPermissions,
+      .permissions = permissions,
+      .expected_permissions = has_selector(inode->path) ? inode->status.permissions : std::nullopt};
+  state.file_system.change_name(inode->path, change, fuse_req_ctx(request)->pid, reply);
+}
+
+// Supports the mode, the size and the modification time, and ignores the access time. The owner is always the
+// mount's user.
 void set_attributes(fuse_req_t request, const InodePointer& inode, struct stat* attributes, int fields,
                     fuse_file_info* info) {
   MountState& state = get_state(request);
-  if ((fields & (FUSE_SET_ATTR_MODE | FUSE_SET_ATTR_UID | FUSE_SET_ATTR_GID)) != 0) {
-    const FileHandle* handle = find_writable_handle(state, inode);
-    const auto reply = make_callback<void>(request, OnInterrupt::kContinue,
-                                           [request] { fuse_reply_err(request, EOPNOTSUPP); });
-    if (handle == nullptr || !handle->file->get_traits().has_mount_writer) return reply({});
-    return change_file(*handle->file, {.kind = ChangeKind::kRecordRefusedChmod}, reply);
-  }
+  if (((fields & FUSE_SET_ATTR_UID) != 0 && attributes->st_uid != getuid()) ||
+      ((fields & FUSE_SET_ATTR_GID) != 0 && attributes->st_gid != getgid()))
+    return reply_status(request, make_error(EPERM, ""));
+  // The kernel adds the mode to a truncation or chown only to clear the set-user-ID bit.
+  if ((fields & FUSE_SET_ATTR_MODE) != 0 &&
+      (fields & (FUSE_SET_ATTR_SIZE | FUSE_SET_ATTR_UID | FUSE_SET_ATTR_GID)) == 0)
+    return set_permissions(request, inode, attributes->st_mode & ALLPERMS);
   if ((fields & FUSE_SET_ATTR_SIZE) != 0) {
     const auto truncate = [request, inode,
                            size = static_cast<uint64_t>(attributes->st_size)](const FilePointer& file) {
@@ -134,7 +155,8 @@ void set_attributes(fuse_req_t request, const InodePointer& inode, struct stat* 
     return info != nullptr ? truncate(state.files.at(info->fh).file)
                            : use_writable_file(request, inode, 0, truncate);
   }
-  if ((fields & FUSE_SET_ATTR_MTIME) == 0 || is_directory(inode->status) || inode->is_predicted)
+  if ((fields & FUSE_SET_ATTR_MTIME) == 0 || inode->status.attributes.type != FileType::kFile ||
+      inode->is_predicted)
     return reply_attributes(request, *inode);
   const timespec time =
       (fields & FUSE_SET_ATTR_MTIME_NOW) != 0 ? timespec{0, UTIME_NOW} : attributes->st_mtim;

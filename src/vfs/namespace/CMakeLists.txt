@@ -1,1 +1,1 @@
-tgfs_add_module(namespace tgfs_overlay tgfs_selectors absl::strings)
+tgfs_add_module(namespace tgfs_overlay tgfs_selectors absl::strings static::re2)

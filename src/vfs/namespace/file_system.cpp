@@ -8,6 +8,7 @@
 #include "vfs/namespace/generated_file.h"
 #include "vfs/namespace/groups_subtree.h"
 #include "vfs/namespace/member_file.h"
+#include "vfs/namespace/name_file.h"
 #include "vfs/namespace/partial_listing.h"
 
 namespace tgfs {
@@ -104,6 +105,11 @@ Result<FileSystem::Route> FileSystem::route_path(std::string_view text) {
   return make_error(ENOENT, "a path starts with groups, jobs, nodes, results or views, got '{:.200}'", text);
 }
 
+bool FileSystem::has_members(const Route& route) const {
+  return route.subtree == distributed_.get() ||
+         (route.subtree == groups_.get() && route.path.components.size() > 3);
+}
+
 void FileSystem::open_partial_file(std::string_view directory, Callback<OpenFilePointer> on_done) {
   list_directory(directory, [on_done = std::move(on_done)](const Result<Listing>& listing) {
     on_done(listing.and_then(open_partial_entry));
@@ -182,6 +188,8 @@ void FileSystem::open_file(std::string_view path, int flags, Callback<OpenFilePo
         *directory, pass_reservation(std::make_shared<MemoryReservation>(get_budget()), std::move(on_done)));
   }
   Result<Route> route = route_path(path);
+  if ((flags & kNameFlag) != 0 && (route ? !has_members(*route) : route.error().code == ENOENT))
+    return on_done(make_fixed_name_error(path));
   if (!route) return on_done(forward_error(route));
   if (route->subtree == &context_->results && has_literal_component(route->path, 1, "last")) {
     if (const auto operation = context_->results.find_last_operation(client_id))
@@ -210,12 +218,10 @@ Result<OpenFilePointer> FileSystem::restore_file(std::string_view path, int flag
   Result<Route> route = route_path(path);
   Result<OpenFilePointer> file = make_error(ESTALE, "the file was lost with its front end; open it again");
   if (!route) return file;
-  const bool has_members = route->subtree == distributed_.get() ||
-                           (route->subtree == groups_.get() && route->path.components.size() > 3);
   if (!saved.checkpoint.empty()) {
     route->path.options.client_id = saved.client_id;
     file = restore_member_file(context_, route->path.options, saved.checkpoint);
-  } else if (!has_members && !has_literal_component(route->path, 1, "last")) {
+  } else if (!has_members(*route) && !has_literal_component(route->path, 1, "last")) {
     route->subtree->open_file(route->path, flags, [&file](Result<OpenFilePointer> opened) {  // Ends at once.
       if (opened) file = std::move(opened);
     });

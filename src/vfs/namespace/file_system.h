@@ -84,6 +84,8 @@ class FileSystem {
   std::vector<std::function<void()>>* find_wait_list(std::string_view path);
   void open_partial_file(std::string_view directory, Callback<OpenFilePointer> on_done);
   Result<Route> route_path(std::string_view text);
+  // Whether the path leads to the nodes.
+  bool has_members(const Route& route) const;
 
   std::shared_ptr<FileContext> context_;
   std::list<ClosedFile> closed_files_;

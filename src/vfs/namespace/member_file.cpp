@@ -4,6 +4,7 @@
 #include "base/common/parsing.h"
 #include "vfs/namespace/generated_file.h"
 #include "vfs/namespace/mount_writer.h"
+#include "vfs/namespace/name_file.h"
 #include "vfs/namespace/read_ahead.h"
 
 namespace tgfs {
@@ -351,6 +352,7 @@ Error get_member_error(const Report& report) {
 
 OpenMode get_open_mode(const MemberFileTraits& traits) {
   if (!is_opened_for_writing(traits.flags)) return OpenMode::kRead;
+  if ((traits.flags & kNameFlag) != 0) return OpenMode::kName;
   const bool can_create = (traits.flags & O_CREAT) != 0 && traits.may_create;
   return can_create ? OpenMode::kCreate : OpenMode::kWrite;
 }
@@ -359,6 +361,8 @@ void resolve_file_traits(GroupService& service, const Path& path, int flags, boo
                          Callback<MemberFileTraits> on_done) {
   const PathKind kind = classify_path(path);
   MemberFileTraits traits{flags, is_group, kind};
+  traits.has_explicit_quorum = path.options.quorum.is_explicit;
+  if ((flags & kNameFlag) != 0) return on_done(check_name_path(path, flags).map([&] { return traits; }));
   traits.may_create = !get_implied_attributes(kind);
   if (traits.may_create && is_opened_for_writing(flags)) {
     if (const Status status = check_range_options(path, flags); !status)
@@ -368,7 +372,6 @@ void resolve_file_traits(GroupService& service, const Path& path, int flags, boo
   traits.is_followed = !is_merged_path(path) && has_literal_component(path, 2, "follow");
   traits.is_uploaded = !is_merged_path(path) && has_literal_component(path, 2, "upload");
   traits.has_events = is_group && is_event_group(path);
-  traits.has_explicit_quorum = path.options.quorum.is_explicit;
   if (is_group || kind != PathKind::kUnknown) return on_done(traits);
   service.stat_path(
       path, [path, traits, on_done = std::move(on_done)](const Result<FileStatus>& status) mutable {
@@ -385,6 +388,7 @@ void resolve_file_traits(GroupService& service, const Path& path, int flags, boo
 }
 
 OpenFilePointer create_member_file(ScopedGroup group, MemberFileTraits traits) {
+  if ((traits.flags & kNameFlag) != 0) return create_name_file(std::move(group), traits);
   if (group.get_service().is_control_group(group.get_handle())) traits.kind = PathKind::kControlFile;
   return std::make_shared<MemberFile>(std::move(group), traits);
 }

@@ -1,5 +1,6 @@
 #include "vfs/namespace/mount_writer.h"
 
+#include <re2/re2.h>
 #include <unistd.h>
 
 #include <ctime>
@@ -15,7 +16,16 @@ constexpr int kDiscardTimeoutDivisor = 8;
 constexpr uint64_t kMinRepetitionBytes = 4096;
 
 Error make_abandoned_error() {
-  return {EOPNOTSUPP, "the files keep their content, because the close directly follows a refused fchmod"};
+  return {EOPNOTSUPP, "the files keep their content, because the close directly follows a failed fchmod"};
+}
+
+// Whether `data` starts with the header of a group's result. See render_read_report.
+bool is_merged_result(std::string_view data) {
+  static const RE2& header =
+      *new RE2(R"((complete|partial): \d+ of \d+ members ok(, \d+ \w+)*\r?\n|)"
+               R"re(\{\s+"operation": \d+,\s+"status": "(complete|partial)",\s+"member_count": )re");
+  re2::StringPiece text(data.data(), data.size());
+  return RE2::Consume(&text, header);
 }
 
 // Returns a time within the next months, in seconds, which every file system can store.
@@ -84,6 +94,12 @@ void MountWriter::write_data(uint64_t offset, std::string_view data, int flags, 
     const bool should_sync = (flags & O_DSYNC) != 0;
     if (traits_.is_group && !is_append && !has_size() && (append_end_ || !traits_.write_offset))
       return discard_writes({ESPIPE, "a descriptor that appends to a group has no position"}, on_end);
+    if (traits_.is_group && is_replacing_ && offset == 0 && is_merged_result(copy.view)) {
+      return discard_writes({EMEDIUMTYPE,
+                             "the data is a merged result, which is no member's content; to store it "
+                             "on every member, use `tgfs write`"},
+                            on_end);
+    }
     // Without a quorum, the first write to a partial group reaches the other members at once, and fails.
     const bool must_fail = !partial_status_ && !traits_.has_explicit_quorum;
     if (must_fail && may_continue) return discard_writes(partial_status_.error(), on_end);
@@ -103,9 +119,9 @@ void MountWriter::write_data(uint64_t offset, std::string_view data, int flags, 
                copy.view, may_continue, [=, this](const Status& status) {
                  if (!status || (!should_sync && !must_fail)) return on_end(status);
                  const Callback<void> end_commit = [=, this](const Status& commit_status) {
-                   if (!commit_status || must_fail)
+                   if (!commit_status || (must_fail && !partial_status_))
                      return on_end(status_ = commit_status ? partial_status_ : commit_status);
-                   send_change({.mode = WriteMode::kSync}, on_end);
+                   should_sync ? send_change({.mode = WriteMode::kSync}, on_end) : on_end({});
                  };
                  has_staged_writes() ? send_commit(end_commit) : must_fail ? end_commit({}) : on_end({});
                });
@@ -163,6 +179,20 @@ void MountWriter::allocate_range(uint64_t offset, uint64_t size, Callback<void> 
                 on_end);
   };
   enqueue_call(allocate, std::move(on_done));
+}
+
+void MountWriter::set_permissions(uint32_t permissions, Callback<void> on_done) {
+  const auto change = [this, permissions](const Callback<void>& on_end) {
+    send_request({.mode = WriteMode::kSetPermissions, .creation_permissions = permissions},
+                 [this, on_end](const Result<Report>& report) {
+                   if (report && report->is_complete()) return on_end({});
+                   is_abandoned_ = is_replacing_ && size_ == 0 && (open_flags_ & O_EXCL) == 0;
+                   if (!report) return on_end(forward_error(report));
+                   store_report(*report);
+                   on_end(tl::unexpected(get_member_error(*report)));
+                 });
+  };
+  enqueue_call(change, std::move(on_done));
 }
 
 void MountWriter::commit_writes(Callback<void> on_done) {
@@ -261,8 +291,9 @@ void MountWriter::send_change(WriteRequest request, const Callback<void>& on_don
         report->is_complete() ? Status() : tl::unexpected(describe_failure(*report, is_open));
     if (status || (accepts_partial_open_ && report->ok_count >= min_ok_count_ &&
                    (is_open || !partial_status_) && status.error().code != EEXIST)) {
-      if (is_open) min_ok_count_ = report->ok_count;
-      if (!status) partial_status_ = make_error(EIO, "{}", status.error().message);
+      min_ok_count_ = report->ok_count;
+      // A member that confirms a request has applied all earlier ones, even an open that has timed out.
+      partial_status_ = status ? Status() : make_error(EIO, "{}", status.error().message);
       return on_done({});
     }
     // An open that has timed out has no time for that.
@@ -273,8 +304,9 @@ void MountWriter::send_change(WriteRequest request, const Callback<void>& on_don
 }
 
 void MountWriter::send_request(WriteRequest request, Callback<Report> on_done) {
-  // A sync is independent of the other requests.
-  if (request.mode != WriteMode::kSync) request.sequence_number = ++sequence_number_;
+  // These two are independent of the other requests.
+  if (request.mode != WriteMode::kSync && request.mode != WriteMode::kSetPermissions)
+    request.sequence_number = ++sequence_number_;
   request.needs_earlier_requests = true;
   group_.get_service().write_group(
       group_.get_handle(), std::move(request),

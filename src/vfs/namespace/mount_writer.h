@@ -32,8 +32,8 @@ class MountWriter {
   void flush_writes(Callback<void> on_done);
   // Called after the last close.
   void finish_writes(Callback<void> on_done);
-  // Records a refused fchmod, after which a copy gives up. Its close must not commit an empty replacement.
-  void record_refused_chmod() { is_abandoned_ = is_replacing_ && size_ == 0 && (open_flags_ & O_EXCL) == 0; }
+  // As fchmod. A copy gives up if that fails, so a close that follows then commits no empty replacement.
+  void set_permissions(uint32_t permissions, Callback<void> on_done);
   // Fails a call that has no right answer for a group. A caller that ignores the error commits nothing.
   void refuse_call(std::string_view cause, Callback<void> on_done);
 
@@ -94,7 +94,7 @@ class MountWriter {
   bool is_replacing_ = false;
   bool has_staged_append_ = false;
   bool is_used_ = false;
-  bool is_abandoned_ = false;           // From record_refused_chmod until the next call.
+  bool is_abandoned_ = false;           // From a failed fchmod until the next call.
   bool may_continue_ = false;           // Of the latest write.
   bool may_repeat_file_ = false;        // The first append is large enough for `cat FILE >> FILE`.
   uint64_t size_ = 0;                   // If has_size.

@@ -220,8 +220,8 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::St
   const auto reply = [this, call, path = std::string(request.path)](const FileStatus& status) {
     if (!status.undecided.empty() && !is_mount_)
       return send_status(call, make_shared_file_error(parse_path(path).value(), status.undecided));
-    send_reply(
-        call, protocol::StatRequest::Reply{status.attributes, status.size, status.undecided, status.version});
+    send_reply(call, protocol::StatRequest::Reply{status.attributes, status.size, status.undecided,
+                                                  status.version, status.permissions});
   };
   extend_waiting_call(call, request.path);
   file_system.stat_path(request.path, make_callback<FileStatus>(call, reply), call.get_wait_duration());

@@ -55,9 +55,8 @@ void apply_change(OpenFile& file, const client_protocol::ChangeRequest& request,
       return writer->allocate_range(request.offset, request.size, finish);
     case ChangeKind::kRefuseRead:
       return writer->refuse_call("a descriptor that writes to a group of exported files cannot read", finish);
-    case ChangeKind::kRecordRefusedChmod:
-      writer->record_refused_chmod();
-      return finish({});
+    case ChangeKind::kSetPermissions:
+      return writer->set_permissions(request.permissions, finish);
     case ChangeKind::kQuerySize:
       return on_done(writer->query_size(request.is_seek));
     default:

@@ -1,16 +1,19 @@
-"""Compares seeded random writes, commits, replacements and reads with a model of the nodes' disks."""
+"""Compares seeded random writes, commits, replacements, reads and changes of names with a model of the nodes' disks."""
 
 import contextlib
 import errno
 import json
 import os
 import random
+import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import tgfs
 from tgfs_testing import generate_workload
+from tgfs_testing.exports import describe_tree
 from tgfs_testing.processes import run_in_pid_namespace
 
 NODES = ("sim0", "sim1", "sim2")
@@ -314,5 +317,134 @@ def test_disks_match_the_model(start_cluster, tmp_path, seed):
         steps = [run.write_file, run.read_file, run.copy_file, run.toggle_node, run.toggle_disk]
         for step in run.generator.choices(steps, weights=[12, 4, 2, 1, 2], k=STEP_COUNT):
             print(step.__name__, f"dead={run.dead_nodes} full={run.full_nodes}")
+            step()
+            run.check_disks()
+
+
+def remove_tree(path):
+    (shutil.rmtree if os.path.isdir(path) else os.unlink)(path)  # noqa: PTH112
+
+
+def get_error_code(function, *arguments):
+    try:
+        function(*arguments)
+    except OSError as error:
+        return error.errno
+    return 0
+
+
+class NameRun(ModelRun):
+    """The model of each node is a local directory, which gets the system call that the node should apply."""
+
+    def __init__(self, cluster, session, root, seed):
+        super().__init__(cluster, session, root, seed)
+        for node in NODES:
+            shutil.copytree(root / node, root / "model" / node)
+
+    def check_disks(self):
+        for node in NODES:
+            assert describe_tree(self.root / node) == describe_tree(self.root / "model" / node), node
+
+    def generate_path(self):
+        """Return a path that some node has, or one beside or below that."""
+        paths = sorted(describe_tree(self.root / "model" / self.generator.choice(NODES)))
+        path = self.generator.choice(paths or ["a"])
+        if self.generator.random() < 0.6:
+            return path
+        directory = self.generator.choice([path, path.rpartition("/")[0]])
+        return f"{directory}/{self.generator.choice('ab')}".lstrip("/")
+
+    def create_files(self):
+        path = self.generate_path() + self.generator.choice(["", "/a"])
+        for node in self.generator.choice([NODES, NODES[1:]]):
+            data = self.generator.randbytes(8)
+            for root in (self.root, self.root / "model"):
+                with contextlib.suppress(OSError):
+                    (root / node / path).write_bytes(data)
+
+    def predict_outcome(self, node, function, paths, arguments):
+        """Return "change", "no work" or "failure"."""
+        trial = self.root / "trial"
+        shutil.rmtree(trial, ignore_errors=True)
+        shutil.copytree(self.root / "model" / node, trial)
+        error_code = get_error_code(function, *(trial / path for path in paths), *arguments)
+        if function in (os.mkdir, os.makedirs):
+            has_no_work = error_code == errno.EEXIST and (trial / paths[0]).is_dir()
+        else:
+            has_no_work = function is not os.rename and not (self.root / "model" / node / paths[0]).exists()
+        return "no work" if has_no_work else "failure" if error_code else "change"
+
+    def change_name(self):
+        name = self.generator.choice(["mkdir", "makedirs", "rmdir", "unlink", "rmtree", "rename", "rename", "chmod"])
+        function = remove_tree if name == "rmtree" else getattr(os, name)
+        paths = [self.generate_path() for _ in range(2 if name == "rename" else 1)]
+        if len(set(paths)) < len(paths):
+            return
+        arguments = [self.generator.choice([0o700, 0o750, 0o755])] if name == "chmod" else []
+        is_on_mount = name not in ("makedirs", "rmtree") and self.generator.random() < 0.5
+        kind = self.generator.choice(["single", "group", "group", "quorum", "named"])
+        nodes = {self.generator.choice(NODES)} if kind == "single" else set(NODES)
+        has_parent = any((self.root / node / paths[0]).parent.is_dir() for node in nodes - self.dead_nodes)
+        if is_on_mount and name == "mkdir" and has_parent:
+            function = os.makedirs
+        outcomes = {node: self.predict_outcome(node, function, paths, arguments) for node in nodes - self.dead_nodes}
+        print(f"  {name} {paths} {kind} mount={is_on_mount}: {outcomes}")
+        with contextlib.ExitStack() as stack:
+            options = ":format=json" + (":quorum=1" if kind == "quorum" else "")
+            directory = f"nodes/{min(nodes)}" if kind == "single" else f"nodes/@all{options}"
+            if kind == "named":
+                directory = stack.enter_context(self.session.create_group("nodes/@all")) + f"/@all{options}"
+            targets = [f"{directory}/files/data/{path}" for path in paths]
+            old_reports = self.list_reports()
+            if is_on_mount:
+                # The mount remembers which members a thread has looked up.
+                with ThreadPoolExecutor() as executor:
+                    mount_paths = [self.cluster.mount / path for path in targets]
+                    error_code = executor.submit(get_error_code, getattr(os, name), *mount_paths, *arguments).result()
+            else:
+                error_code = get_error_code(getattr(self.session, name), *targets, *arguments)
+        has_report = self.list_reports() != old_reports
+        report = self.session.read_bytes("results/last") if has_report else ""
+        changed_nodes = {node for node, outcome in outcomes.items() if outcome == "change"}
+        able_nodes = {node for node, outcome in outcomes.items() if outcome != "failure"}
+        if not (able_nodes if name == "makedirs" else changed_nodes):
+            ok_nodes = set()
+        elif not has_report:
+            # The kernel has refused the call for a type or name that it has seen on one member.
+            assert is_on_mount
+            assert changed_nodes != nodes or len({self.describe_paths(node, paths) for node in nodes}) > 1
+            ok_nodes = set()
+        elif is_on_mount and name == "chmod" and len({self.describe_paths(node, paths) for node in changed_nodes}) > 1:
+            ok_nodes = set(tgfs.NameSet(json.loads(report)["members"]["ok"]))
+            assert ok_nodes <= able_nodes
+            assert ok_nodes in (nodes, set()) or kind == "quorum"
+        else:
+            ok_nodes = able_nodes if able_nodes == nodes or not is_on_mount or kind == "quorum" else set()
+        assert (error_code == 0) == (ok_nodes == nodes)
+        if has_report and kind != "single":
+            members = json.loads(report)["members"]
+            assert (set(tgfs.NameSet(members["ok"])), members["unknown"]) == (ok_nodes, "")
+        for node in ok_nodes & changed_nodes:
+            function(*(self.root / "model" / node / path for path in paths), *arguments)
+
+    def describe_paths(self, node, paths):
+        tree = describe_tree(self.root / "model" / node)
+        return tuple(tree.get(path, [None])[0] for path in paths)
+
+    def list_reports(self):
+        return {entry.name for entry in self.session.list_directory("results").entries}
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("TGFS_MODEL_SEED_COUNT", "4"))))
+def test_names_match_the_model(start_cluster, tmp_path, seed):
+    for node in NODES:
+        (tmp_path / node).mkdir()
+    cluster = start_cluster(generate_workload(len(NODES), 1), "--export", f"data={tmp_path}/{{node}}:rw")
+    with tgfs.Session(cluster.session_directory) as session:
+        run = NameRun(cluster, session, tmp_path, seed)
+        for _ in range(3 * STEP_COUNT):
+            steps = [run.change_name, run.create_files, run.toggle_node]
+            step = run.generator.choices(steps, weights=[40, 10, 3 if run.dead_nodes else 1])[0]
+            print(step.__name__, f"dead={run.dead_nodes}")
             step()
             run.check_disks()

@@ -1,0 +1,37 @@
+# The known losses of files: what a design removes, and what none does
+
+Demonstrations ran on Linux 7.3, without tgfs. "bindfs" is a mirror of a local directory with `direct_io` and no cached attributes.
+
+## Removed
+
+**A commit dropped a job's appends.** Failing the commit would break `: > LOG` on every busy log, and bash ignores that error. Instead the
+replacement counts as having happened at its open, and the appended bytes follow it. The node keeps the old size and a digest of the last 4 KiB,
+so a rewrite is not taken for an append. Growth that equals the staged bytes is not kept either: it is the commit of a member that shares the file, or
+the file was the source. The commit reads until the end of the file, and then sets the final size in one call. An append between those two
+system calls is still lost, since Linux has no conditional truncation. Only truncating at the open avoids that, which makes `cp MEMBER GROUP` lose
+everything. Members that share a growing file can also repeat or drop the bytes that are appended during their commits.
+
+**An editor wrote the merged result to every member.** See [changes of names](name-changes.md).
+
+**`EIO` beside a complete report.** An open that had timed out left the descriptor partial. A node confirms a request only after all earlier
+ones, so a complete report now ends that state.
+
+## Not removable by a file system
+
+| row | demonstration |
+| --- | --- |
+| An ignored error of `close` | On a FUSE file system whose `flush` fails, bash's `echo` and a gfortran program exit with 0, and `/bin/echo` with 1. Any storage that can fail after `write` has this, as NFS does. Direct writes avoid it, but then `cp MEMBER GROUP` empties its source. |
+| `ZipFile(GROUP, "a")` | It also replaces a local archive of mode 0200. Accepting the open and failing its first call would save the archive, but then gfortran's ignored `close` would hide the refusal. |
+| `RWF_APPEND` after `O_TRUNC` | On bindfs it overwrote another writer's line too. The kernel sends the request of a `pwrite`. |
+| `sendfile` and `FIONREAD` after `SEEK_END` | On bindfs both gave 0 where `pread` gave 2 bytes. The kernel answers them from its own size, without a request. |
+| `install` or `mv` from a member's local path | Onto the same file through bindfs, both remove it and then fail to open it. Their `unlink` precedes any call that shows the source. |
+| `mkdir -p` of a directory that some members have | The kernel answers `EEXIST` from a lookup that is the same as that of `stat`. Hiding such directories would hide their files. |
+| A line that is truncated away between polls | [GNU tail loses it too](log-gaps.md#what-no-design-removes). |
+
+## Neither removed nor shown to be inevitable
+
+- **Uncommitted `>>` writes** are lost, with an error, if a member fails. Committing them on the other members would remove that, but a
+  failed `cat FILE >> GROUP` would then leave a prefix. `tgfs down` could commit them without that cost. Neither is built.
+- **A selector that matches files and directories** has [one type](mount-page-cache.md#types) on the mount, so some call must fail. Its two cases could
+  still pass together, with a lookup on every node and a retry after `ESTALE`. That would make each open of a group wait for a hung node twice.
+- **The false `ENOENT` of a view** has [no known cause](one-path-for-membership.md#the-false-enoent-of-a-view).

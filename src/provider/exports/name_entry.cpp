@@ -1,0 +1,321 @@
+// A name in an exported directory, which each write creates, removes or changes.
+#include <dirent.h>
+#include <sys/syscall.h>
+
+#include "base/common/name_change.h"
+#include "provider/entry/basic_entries.h"
+#include "provider/exports/exported_entries.h"
+#include "provider/exports/staged_file.h"
+#include "provider/exports/writable_inode.h"
+
+namespace tgfs {
+namespace {
+
+constexpr int kMaxTreeDepth = 256;  // Each level holds a descriptor.
+
+using DirectoryStream = std::unique_ptr<DIR, int (*)(DIR*)>;
+
+Status check_call(long result, std::string_view name) {
+  return result == 0 ? Status() : make_system_error(name);
+}
+
+tl::unexpected<Error> make_link_error(std::string_view name) {
+  return make_error(ELOOP,
+                    "'{}' is a symbolic link, which a group on the mount shows as its target; use `tgfs rm`, "
+                    "`tgfs mv` or `tgfs chmod`",
+                    name);
+}
+
+DirectoryStream open_directory(int parent_descriptor, const char* name) {
+  FileDescriptor descriptor(openat(parent_descriptor, name, O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  DirectoryStream stream(descriptor ? fdopendir(descriptor.get()) : nullptr, closedir);
+  if (stream) descriptor.release();
+  return stream;
+}
+
+// Skips `.` and `..`.
+const char* read_name(DIR* stream) {
+  const dirent* item = readdir(stream);
+  while (item != nullptr && !check_entry_name(item->d_name)) item = readdir(stream);
+  return item != nullptr ? item->d_name : nullptr;
+}
+
+Status check_empty(const Location& directory) {
+  const DirectoryStream stream = open_directory(directory.inode->get_descriptor(), ".");
+  if (!stream || read_name(stream.get()) == nullptr) return {};
+  return make_error(ENOTEMPTY, "the directory '{}' is not empty", directory.name);
+}
+
+Status check_writable(const Location& directory) {
+  return check_call(faccessat(directory.inode->get_descriptor(), ".", W_OK | X_OK, 0),
+                    "the parent directory");
+}
+
+// Removes what it can, and returns the first error. Members that share the tree remove each other's names.
+Status remove_tree(int parent_descriptor, const char* name, int depth, bool& has_effect) {
+  const auto remove_name = [&](int flags) {
+    const bool is_removed = unlinkat(parent_descriptor, name, flags) == 0;
+    has_effect |= is_removed;
+    return is_removed || errno == ENOENT || errno == ESTALE ? Status() : make_system_error(name);
+  };
+  Status status = remove_name(0);
+  if (status || status.error().code != EISDIR) return status;
+  if (depth == kMaxTreeDepth) return make_error(ELOOP, "the tree has more than {} levels", kMaxTreeDepth);
+  const DirectoryStream stream = open_directory(parent_descriptor, name);
+  status = {};
+  while (const char* child = stream ? read_name(stream.get()) : nullptr) {
+    Status child_status = remove_tree(dirfd(stream.get()), child, depth + 1, has_effect);
+    if (status) status = std::move(child_status);
+  }
+  return status ? remove_name(AT_REMOVEDIR) : status;
+}
+
+// One command on one member. Each method returns the error that it can predict before it has any effect.
+class NameOperation {
+ public:
+  NameOperation(const NameCommand& command, const FileLookup& lookup,
+                std::vector<LocationPointer> directories)
+      : command_(command), change_(command.change), lookup_(lookup), directories_(std::move(directories)) {}
+
+  // `opened_inode` is what had the name at the open.
+  Status run_command(InodePointer opened_inode) {
+    opened_inode_ = std::move(opened_inode);
+    if (change_.is_on_mount && !lookup_.link_name.empty()) return make_link_error(lookup_.link_name);
+    const Result<LocationPointer> directory = find_directory(directories_.back());
+    if (!directory) return report_missing_directory(directory.error());
+    const Result<LocationPointer> location = pin_child(*directory, lookup_.name, Blocking::kAllowed);
+    if (!location) return forward_error(location);
+    location_ = *location;
+    if (change_.action == NameAction::kMakeDirectory) return make_directory();
+    if (change_.action == NameAction::kMakeLink) return make_link();
+    if (change_.action == NameAction::kRename) return rename_entry();
+    if (!location_->inode) return report_no_work(make_not_found_error(lookup_.name));
+    return change_.action == NameAction::kSetPermissions ? set_permissions() : remove_entry();
+  }
+
+ private:
+  bool is_check() const { return command_.phase != NameCommand::Phase::kApply; }
+  int get_directory_descriptor() const { return location_->parent->inode->get_descriptor(); }
+  Status report_no_work(Status error) const { return command_.accepts_no_work ? Status() : std::move(error); }
+
+  Status report_missing_directory(const Error& error) const {
+    if (error.code == ENOENT && change_.makes_parents && is_check()) return {};
+    const bool needs_name = change_.action != NameAction::kMakeDirectory &&
+                            change_.action != NameAction::kMakeLink && change_.action != NameAction::kRename;
+    const bool is_absent = error.code == ENOENT || error.code == ENOTDIR;
+    return needs_name && is_absent ? report_no_work(tl::unexpected(error)) : tl::unexpected(error);
+  }
+
+  // Returns what `name` leads to, which may be missing.
+  Result<LocationPointer> follow_name(const LocationPointer& directory, const std::string& name) const {
+    Result<LocationPointer> location = pin_child(directory, name, Blocking::kAllowed);
+    if (!location || !(*location)->is_link()) return location;
+    if (change_.is_on_mount) return make_link_error(name);
+    return resolve_child(directory, name, Blocking::kAllowed).map_error([](Error error) {
+      return Error{error.code == EXDEV ? EACCES : error.code, std::move(error.message)};
+    });
+  }
+
+  Result<LocationPointer> enter_directory(const LocationPointer& parent, const std::string& name) const {
+    Result<LocationPointer> location = follow_name(parent, name);
+    if (!location || (*location)->is_directory()) return location;
+    if (!(*location)->inode) return make_not_found_error(name);
+    return make_error(ENOTDIR, "'{}' is not a directory", name);
+  }
+
+  // A directory that the open has found stays pinned. One that it has not is looked up again, or made.
+  Result<LocationPointer> find_directory(const LocationPointer& location) const {
+    if (location->inode) return location;
+    const Result<LocationPointer> parent = find_directory(location->parent);
+    if (!parent) return parent;
+    if (change_.makes_parents && !is_check()) {
+      if (mkdirat((*parent)->inode->get_descriptor(), location->name.c_str(), ACCESSPERMS) == 0) {
+        if (const Status status = sync_directory(*(*parent)->inode); !status) return forward_error(status);
+      } else if (errno != EEXIST) {
+        return make_system_error(location->name);
+      }
+    }
+    return enter_directory(*parent, location->name);
+  }
+
+  Status make_directory() const {
+    Status status = location_->inode ? make_error(EEXIST, "'{}' exists", lookup_.name)
+                                     : check_writable(*location_->parent);
+    if (status && !is_check()) {
+      status =
+          check_call(mkdirat(get_directory_descriptor(), lookup_.name.c_str(), change_.permissions), "mkdir");
+      if (status) return sync_directory(*location_->parent->inode);
+    }
+    const bool has_directory =
+        !status && status.error().code == EEXIST && enter_directory(location_->parent, lookup_.name);
+    return has_directory ? report_no_work(status) : status;
+  }
+
+  Status make_link() const {
+    Status status = location_->inode ? make_error(EEXIST, "'{}' exists", lookup_.name)
+                                     : check_writable(*location_->parent);
+    if (status && !is_check()) {
+      status =
+          check_call(symlinkat(change_.link_target.c_str(), get_directory_descriptor(), lookup_.name.c_str()),
+                     "symlink");
+      if (status) return sync_directory(*location_->parent->inode);
+    }
+    if (status || status.error().code != EEXIST) return status;
+    std::string target(change_.link_target.size() + 1, '\0');
+    const ssize_t size =
+        readlinkat(get_directory_descriptor(), lookup_.name.c_str(), target.data(), target.size());
+    return size >= 0 && target.substr(0, size) == change_.link_target ? report_no_work(status) : status;
+  }
+
+  Status remove_entry() {
+    const bool is_directory = location_->is_directory();
+    const bool needs_directory = change_.action == NameAction::kRemoveDirectory;
+    if (change_.action == NameAction::kUnlink && is_directory)
+      return make_error(EISDIR, "'{}' is a directory", lookup_.name);
+    if (needs_directory && !is_directory) return make_error(ENOTDIR, "'{}' is not a directory", lookup_.name);
+    const LocationPointer directory = location_->parent;
+    if (is_check())
+      return check_writable(*directory).and_then([&] {
+        return needs_directory ? check_empty(*location_) : Status();
+      });
+    // NFS would give a pinned file a temporary name instead.
+    location_.reset();
+    opened_inode_.reset();
+    const int descriptor = directory->inode->get_descriptor();
+    if (bool has_effect = false; change_.action == NameAction::kRemoveTree) {
+      const Status status = remove_tree(descriptor, lookup_.name.c_str(), 0, has_effect);
+      return has_effect ? mark_unknown(status) : status;
+    }
+    const Status status = check_call(
+        unlinkat(descriptor, lookup_.name.c_str(), needs_directory ? AT_REMOVEDIR : 0), lookup_.name);
+    return !status && status.error().code == ENOENT ? report_no_work(status) : status;
+  }
+
+  Status set_permissions() const {
+    const Result<LocationPointer> target = follow_name(location_->parent, lookup_.name);
+    if (!target) return forward_error(target);
+    if (!(*target)->inode)
+      return make_error(ENOENT, "the target of the symbolic link '{}' is missing", lookup_.name);
+    if (!(*target)->parent) return make_error(EPERM, "'{}' leads to the root of the export", lookup_.name);
+    const struct stat& status = (*target)->inode->get_status();
+    const mode_t old_permissions = status.st_mode & ALLPERMS;
+    const mode_t permissions = (old_permissions & change_.kept_permissions) | change_.permissions;
+    if (old_permissions != permissions &&
+        old_permissions != change_.expected_permissions.value_or(old_permissions)) {
+      return make_error(EPERM,
+                        "the mode is {:o}, and the mount has shown {:o} for the group; use `tgfs chmod`",
+                        old_permissions, change_.expected_permissions.value_or(0));
+    }
+    if (!is_check()) return (*target)->inode->set_permissions(permissions);
+    return geteuid() == 0 || geteuid() == status.st_uid
+               ? Status()
+               : make_error(EPERM, "'{}' has another owner", lookup_.name);
+  }
+
+  Result<LocationPointer> find_destination() const {
+    if (change_.ascent_count >= directories_.size() || change_.destination.empty())
+      return make_error(EXDEV, "the destination is not in the export of '{}'", lookup_.name);
+    Result<LocationPointer> directory =
+        find_directory(directories_[directories_.size() - 1 - change_.ascent_count]);
+    for (const std::string& name : std::span(change_.destination).first(change_.destination.size() - 1)) {
+      if (directory) directory = enter_directory(*directory, name);
+    }
+    if (!directory) return directory;
+    const std::string& name = change_.destination.back();
+    return check_entry_name(name).and_then([&] { return pin_child(*directory, name, Blocking::kAllowed); });
+  }
+
+  // Whether another member that shares the directory has renamed the file since the open. A second rename
+  // would replace it with whatever has taken its old name.
+  bool is_renamed(const Location& destination) const {
+    const auto is_opened = [this](const InodePointer& inode) {
+      return opened_inode_ && inode && inode->is_same_file(*opened_inode_);
+    };
+    return is_opened(destination.inode) && !is_opened(location_->inode);
+  }
+
+  Status check_rename(const Location& destination) const {
+    if (!location_->inode) return make_not_found_error(lookup_.name);
+    if (destination.inode && !change_.may_replace) return make_error(EEXIST, "'{}' exists", destination.name);
+    if (!is_check()) return {};
+    if (destination.inode && destination.is_directory() != location_->is_directory()) {
+      return destination.is_directory() ? make_error(EISDIR, "'{}' is a directory", destination.name)
+                                        : make_error(ENOTDIR, "'{}' is not a directory", destination.name);
+    }
+    if (location_->parent->inode->get_status().st_dev != destination.parent->inode->get_status().st_dev)
+      return make_error(EXDEV, "'{}' is on another file system", destination.name);
+    const bool replaces_directory =
+        destination.is_directory() && !destination.inode->is_same_file(*location_->inode);
+    return check_writable(*location_->parent)
+        .and_then([&] { return check_writable(*destination.parent); })
+        .and_then([&] { return replaces_directory ? check_empty(destination) : Status(); });
+  }
+
+  Status rename_entry() const {
+    Result<LocationPointer> destination = find_destination();
+    if (!destination) return forward_error(destination);
+    if (command_.accepts_no_work && is_renamed(**destination)) return {};
+    if (Status status = check_rename(**destination); !status || is_check()) return status;
+    const LocationPointer directory = (*destination)->parent;
+    const std::string name = (*destination)->name;
+    destination->reset();  // As in remove_entry.
+    const auto rename_with = [&](unsigned flags) {
+      return check_call(syscall(SYS_renameat2, get_directory_descriptor(), lookup_.name.c_str(),
+                                directory->inode->get_descriptor(), name.c_str(), flags),
+                        "rename");
+    };
+    Status status = rename_with(change_.may_replace ? 0 : RENAME_NOREPLACE);
+    if (!status && status.error().code == EINVAL && !change_.may_replace)
+      status = rename_with(0);  // As on NFS.
+    if (status) return sync_directory(*directory->inode);
+    const Result<LocationPointer> current = pin_child(directory, name, Blocking::kAllowed);
+    const bool has_lost_race =
+        current && (*current)->inode && (*current)->inode->is_same_file(*location_->inode);
+    return has_lost_race ? report_no_work(status) : status;
+  }
+
+  const NameCommand& command_;
+  const NameChange& change_;
+  const FileLookup& lookup_;
+  const std::vector<LocationPointer> directories_;  // Of the path, from the export's root.
+  InodePointer opened_inode_;
+  LocationPointer location_;  // Of the name, now.
+};
+
+class NameEntry final : public ExportedEntry {
+ public:
+  NameEntry(FileLookup lookup, std::vector<LocationPointer> directories, InodePointer inode)
+      : ExportedEntry(std::move(lookup)),
+        directories_(std::move(directories)),
+        opened_inode_(std::move(inode)) {}
+
+  // A read-only export fails each write with that cause.
+  Attributes get_attributes() const override { return kWritableFileAttributes; }
+
+  Status write(const WriteRequest& request, Blocking blocking) override {
+    if (!get_lookup().is_writable) return make_read_only_error();
+    if (blocking == Blocking::kForbidden) return make_would_block_error();
+    const Result<NameCommand> command = decode_value<NameCommand>(request.data);
+    if (!command) return forward_error(command);
+    const bool is_applied = command->phase == NameCommand::Phase::kApply;
+    const Status status = NameOperation(*command, get_lookup(), directories_)
+                              .run_command(is_applied ? std::move(opened_inode_) : opened_inode_);
+    if (!status || command->phase != NameCommand::Phase::kCancel) return status;
+    return make_error(ECANCELED, "not changed, because not every member can be");
+  }
+
+ private:
+  const std::vector<LocationPointer> directories_;
+  InodePointer opened_inode_;
+};
+
+}  // namespace
+
+EntryPointer make_name_entry(FileLookup lookup, std::vector<LocationPointer> ancestors) {
+  ancestors.push_back(lookup.directory);
+  InodePointer inode = lookup.target->inode;
+  lookup.target = std::make_shared<const Location>(Location{lookup.directory, lookup.name, nullptr});
+  return std::make_shared<NameEntry>(std::move(lookup), std::move(ancestors), std::move(inode));
+}
+
+}  // namespace tgfs

@@ -1,0 +1,204 @@
+// `tgfs cp --gather`.
+#include <absl/strings/str_replace.h>
+#include <sys/stat.h>
+
+#include <filesystem>
+#include <map>
+
+#include "base/common/file_descriptor.h"
+#include "base/selectors/path.h"
+#include "tgfs/file_tools/copy_arguments.h"
+#include "tgfs/file_tools/copy_progress.h"
+#include "tgfs/file_tools/display.h"
+
+namespace tgfs::tools {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kGatherConcurrency = 8;
+constexpr size_t kBlockBytes = size_t{2} << 20;
+
+struct RemoteEntry {
+  std::string node;
+  std::string path;  // Below `files/`, as path components.
+  fs::path local_path;
+};
+
+// Each failure belongs to one node, except that of a local call, which ends the command.
+class Gather {
+ public:
+  Gather(client::Session& session, const CopyArguments& arguments)
+      : session_(session), arguments_(arguments) {
+    umask(umask_);
+  }
+
+  // Finds every file first, so that the progress has its total.
+  Status copy_entries(std::vector<RemoteEntry> entries) {
+    while (!entries.empty()) {
+      const Status status =
+          run_tasks(entries.size(), kGatherConcurrency,
+                    [&](size_t index, size_t /*thread_index*/) { return visit_entry(entries[index]); });
+      if (!status) return status;
+      entries = std::exchange(children_, {});
+    }
+    const Status status =
+        run_tasks(files_.size(), kGatherConcurrency, [&](size_t index, size_t /*thread_index*/) {
+          return copy_file(files_[index].first, files_[index].second);
+        });
+    progress_.print_above([] {});
+    return status;
+  }
+
+  // Prints the failures and the summary.
+  Result<ExitStatus> conclude_gather(std::vector<std::string> nodes, bool is_complete) const {
+    for (const auto& [cause, failed_nodes] : failures_) {
+      print_problems(
+          std::array{Problem{client::fold_set(failed_nodes).value_or(""),
+                             std::string(get_error_name(cause.second.first)), cause.second.second}},
+          cause.first);
+    }
+    std::erase_if(nodes, [this](const std::string& node) { return node_errors_.contains(node); });
+    if (nodes.empty() && file_count_ == 0)
+      return make_error(EIO, "no node has delivered {}", arguments_.source);
+    return client::fold_set(nodes)
+        .and_then([this](const std::string& set) {
+          return write_output(fmt::format("gathered {} files of {} bytes; complete: {}\n", file_count_,
+                                          byte_count_, set.empty() ? "no node" : set));
+        })
+        .map([&] { return get_exit_status(is_complete && failures_.empty()); });
+  }
+
+ private:
+  static std::string format_path(const RemoteEntry& entry) {
+    return fmt::format("nodes/{}/files/{}", escape_literal_path(entry.node), entry.path);
+  }
+
+  // A node that has timed out would do so for each of its files.
+  bool is_unreachable(const std::string& node) {
+    const std::scoped_lock lock(mutex_);
+    const auto found = node_errors_.find(node);
+    return found != node_errors_.end() && (found->second == ETIMEDOUT || found->second == EHOSTUNREACH);
+  }
+
+  Status record_failure(const RemoteEntry& entry, const Error& error) {
+    const std::scoped_lock lock(mutex_);
+    node_errors_[entry.node] = error.code;
+    // Equal causes of several nodes share a line.
+    const std::string message = error.code == ENOENT
+                                    ? "no such file or directory"
+                                    : absl::StrReplaceAll(error.message, {{format_path(entry), entry.path}});
+    failures_[{entry.path, {error.code, message}}].push_back(entry.node);
+    return error.code == ENOTCONN ? tl::unexpected(error) : Status();
+  }
+
+  static Status make_directories(const fs::path& path) {
+    std::error_code error;
+    fs::create_directories(path, error);
+    return error ? make_error(error.value(), "{}: {}", path.native(), error.message()) : Status();
+  }
+
+  Status visit_entry(const RemoteEntry& entry) {
+    if (is_unreachable(entry.node)) return {};
+    const auto status = session_.query_status(format_path(entry));
+    if (!status) return record_failure(entry, status.error());
+    const mode_t mode = status->permissions.value_or(kDefaultPermissions) & ACCESSPERMS;
+    if (status->attributes.type != FileType::kDirectory) {
+      progress_.add_total_bytes(status->size.value_or(0));
+      const std::scoped_lock lock(mutex_);
+      files_.emplace_back(entry, mode);
+      return {};
+    }
+    if (!arguments_.is_recursive) return record_failure(entry, {EISDIR, "is a directory; add -r"});
+    const Result<client::DirectoryListing> listing = session_.list_directory(format_path(entry));
+    if (!listing) return record_failure(entry, listing.error());
+    if (Status made = make_directories(entry.local_path.parent_path()); !made) return made;
+    if (mkdir(entry.local_path.c_str(), mode | S_IRWXU) != 0 && errno != EEXIST)
+      return make_system_error(entry.local_path.native());
+    const std::scoped_lock lock(mutex_);
+    for (const DirectoryEntry& child : listing->entries) {
+      if (child.name.find('/') != std::string::npos || child.name == "..")
+        return make_error(EBADMSG, "{} has listed {:?}, which is no file name", entry.node, child.name);
+      children_.push_back({entry.node, entry.path + '/' + child.name,
+                           entry.local_path / child.name.substr(child.name.starts_with('@') ? 1 : 0)});
+    }
+    return {};
+  }
+
+  // A local file has either its old content or a whole copy.
+  Status copy_file(const RemoteEntry& entry, mode_t mode) {
+    if (is_unreachable(entry.node)) return {};
+    Result<client::File> source = session_.open_file(format_path(entry));
+    if (!source) return record_failure(entry, source.error());
+    if (Status made = make_directories(entry.local_path.parent_path()); !made) return made;
+    std::string temporary_path = entry.local_path.parent_path() / ".tgfs-XXXXXX";
+    FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
+    if (!file) return make_system_error(entry.local_path.native());
+    thread_local std::vector<char> buffer(kBlockBytes);
+    Result<size_t> size;
+    Status status;
+    uint64_t offset = 0;
+    for (; status && (size = source->read(buffer, offset)) && *size > 0; offset += *size) {
+      std::string_view block(buffer.data(), *size);
+      status = write_all(file.get(), block);
+      progress_.add_copied_bytes(*size);
+    }
+    if (status && size &&
+        (fchmod(file.get(), mode & ~umask_) != 0 || close(file.release()) != 0 ||
+         rename(temporary_path.c_str(), entry.local_path.c_str()) != 0))
+      status = make_system_error("cannot install the copy");
+    if (!status || !size) unlink(temporary_path.c_str());
+    if (!status)
+      return make_error(status.error().code, "{}: {}", entry.local_path.native(), status.error().message);
+    if (!size) return record_failure(entry, size.error());
+    const std::scoped_lock lock(mutex_);
+    ++file_count_;
+    byte_count_ += offset;
+    return {};
+  }
+
+  client::Session& session_;
+  const CopyArguments& arguments_;
+  const mode_t umask_ = umask(0);
+  CopyProgress progress_;
+  std::mutex mutex_;
+  std::vector<RemoteEntry> children_;  // Of the directories of the current level.
+  std::vector<std::pair<RemoteEntry, mode_t>> files_;
+  std::map<std::string, int> node_errors_;  // The code of each node's latest failure.
+  // The nodes, by the path and then the code and message of their failure.
+  std::map<std::pair<std::string, std::pair<int, std::string>>, std::vector<std::string>> failures_;
+  uint64_t file_count_ = 0;
+  uint64_t byte_count_ = 0;
+};
+
+}  // namespace
+
+Result<ExitStatus> gather_files(client::Session& session, const CopyArguments& arguments) {
+  constexpr size_t kFilesDepth = 3;  // nodes/@SET/files
+  const Result<std::string> text = build_export_path(arguments.selection, "files", arguments.source, "");
+  Result<Path> path = text.and_then(parse_path);
+  if (!path) return forward_error(path);
+  if (path->components.size() <= kFilesDepth)
+    return make_error(EINVAL, "SOURCE must be EXPORT/PATH, got {:?}", arguments.source);
+  // One round trip finds the selected nodes that answer, so that no hung node costs a timeout of its own.
+  const std::string nodes_path = text->substr(0, text->find('/', text->find('@')));
+  Result<client::File> group =
+      session.open_file(nodes_path + ":filter=count/system/version", O_RDONLY | TGFS_O_READ_AT_OPEN);
+  const Result<GroupReport> report = group ? read_report(*group) : forward_error(group);
+  if (!report) return forward_error(report);
+  print_problems(report->problems);
+  const Result<std::vector<std::string>> nodes = client::expand_set(report->get_members("ok"));
+  if (!nodes) return forward_error(nodes);
+
+  const std::string name = path->components.back().text;
+  path->components.erase(path->components.begin(), path->components.begin() + kFilesDepth);
+  std::vector<RemoteEntry> entries;
+  for (const std::string& node : *nodes)
+    entries.push_back({node, format_components(*path), fs::path(arguments.destination) / node / name});
+  Gather gather(session, arguments);
+  return gather.copy_entries(std::move(entries)).and_then([&] {
+    return gather.conclude_gather(*nodes, report->problems.empty());
+  });
+}
+
+}  // namespace tgfs::tools
