@@ -1,6 +1,7 @@
 """Time open plus read of the stacks of spinning ranks, and the floor on the same ranks. Prints JSON, in ms.
 
-The ranks and the node server share all cores but two, which the front end and this client get.
+The ranks and the node server share all cores but two, which the front end and this client with its mount
+process get.
 """
 
 import argparse
@@ -24,6 +25,7 @@ MPI_OPTIONS: dict[str, list[str]] = {
 }
 THREADS_PER_RANK = 7
 ROUND_COUNT = 5
+IDLE_SECONDS = 5
 
 
 def start_ranks(
@@ -84,12 +86,18 @@ def time_floor(floor: "subprocess.Popen[bytes]") -> float:
     return time.perf_counter() - start_time
 
 
-def repeat_measurement(measure: Callable[[], float], count: int) -> list[float]:
+def repeat_measurement(measure: Callable[[], float], count: int, pause_seconds: float = 0.005) -> list[float]:
     values = []
     for _ in range(count):
-        time.sleep(0.005)
+        time.sleep(pause_seconds)
         values.append(measure())
     return values
+
+
+def move_process(process: psutil.Process, core: int) -> None:
+    for thread in process.threads():
+        with contextlib.suppress(ProcessLookupError):  # The thread that writes the log is brief.
+            os.sched_setaffinity(thread.id, [core])
 
 
 def compute_percentiles(seconds: list[float]) -> dict[str, float]:
@@ -125,9 +133,11 @@ def measure_node(stack: contextlib.ExitStack, arguments: argparse.Namespace) -> 
     stack.callback(lambda: subprocess.check_output([arguments.tgfs, "down"]))
     topology = json.loads(subprocess.check_output([arguments.tgfs, "topology", "--format", "json"]))
     daemons = {daemon["role"]: psutil.Process(daemon["pid"]) for daemon in topology}
-    for thread in daemons["front_end"].threads():
-        with contextlib.suppress(ProcessLookupError):  # The thread that writes the log is brief.
-            os.sched_setaffinity(thread.id, [front_end_core])
+    move_process(daemons["front_end"], front_end_core)
+    for process in psutil.process_iter(["name", "cmdline"]):
+        is_mount = process.info["name"] == "tgfsd" and {"mount", str(mount)} <= set(process.info["cmdline"])
+        if is_mount:
+            move_process(process, client_core)
     os.sched_setaffinity(0, [client_core])
 
     (job,) = (mount / "jobs").iterdir()
@@ -144,11 +154,13 @@ def measure_node(stack: contextlib.ExitStack, arguments: argparse.Namespace) -> 
         time.sleep(0.03)  # The last read's tracers detach after its reply.
         floor_seconds += repeat_measurement(lambda: time_floor(floor), arguments.reads // ROUND_COUNT)
     cpu_seconds = sum(daemons["node"].cpu_times()[:2]) - initial_cpu_seconds
+    idle_seconds = repeat_measurement(lambda: time_read(path, rank_count, thread_count), arguments.idle_reads, IDLE_SECONDS)
     return {
         "thread_count": len(thread_ids),
         "first": round(first_seconds * 1000, 1),
         "open_read": compute_percentiles(read_seconds),
         "after_sleep": compute_percentiles(after_sleep_seconds[1:])["p50"],
+        "after_idle": [round(seconds * 1000, 1) for seconds in idle_seconds],
         "floor": compute_percentiles(floor_seconds),
         "cpu_us_per_thread": round(cpu_seconds * 1e6 / (len(read_seconds) + ROUND_COUNT) / len(thread_ids)),
     }
@@ -161,6 +173,7 @@ def main() -> None:
     parser.add_argument("workload", choices=["native", "threads", "python", *MPI_OPTIONS])
     parser.add_argument("--tgfs", default="build/bin/tgfs", help="the program to measure")
     parser.add_argument("--reads", type=int, default=2000)
+    parser.add_argument("--idle-reads", type=int, default=0, help=f"each after {IDLE_SECONDS} s without a read")
     parser.add_argument("--ranks-per-core", type=int, default=1)
     parser.add_argument(
         "--old-kernel", action="store_true", help="refuse perf_event_open, and what Linux 4.18 lacks"

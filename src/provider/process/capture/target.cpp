@@ -19,11 +19,11 @@ Result<std::vector<pid_t>> CaptureTarget::list_threads() {
   });
 }
 
-void CaptureTarget::close_idle_timers() {
+void CaptureTarget::release_idle_timers() {
   std::unique_lock lock(mutex);
   const auto records = threads;
   lock.unlock();
-  for (const auto& [thread_id, record] : records) record->timer.close_idle_timer();
+  for (const auto& [thread_id, record] : records) record->timer.release_idle_timers(*process);
 }
 
 std::shared_ptr<CaptureTarget> ModuleCache::get_target(const Process& process) {
@@ -33,7 +33,7 @@ std::shared_ptr<CaptureTarget> ModuleCache::get_target(const Process& process) {
 
 void ModuleCache::release_unused_descriptors() {
   targets_.erase_values([](CaptureTarget& target) {
-    target.close_idle_timers();
+    target.release_idle_timers();
     return target.process->has_exited();
   });
 }

@@ -57,7 +57,7 @@ struct CaptureTarget {
   // As Process::list_threads. Removes the records of all other threads.
   Result<std::vector<pid_t>> list_threads();
 
-  void close_idle_timers();
+  void release_idle_timers();
 
   const ProcessPointer process;
   std::array<std::atomic<Duration>, 2> read_times{};  // Of a read's steps, by ThreadSelection. 0 if unknown.
@@ -72,7 +72,7 @@ class ModuleCache {
  public:
   // Does not block.
   std::shared_ptr<CaptureTarget> get_target(const Process& process);
-  // Removes the targets that have exited, and the timers that no read has used since the previous call.
+  // Removes the targets that have exited, and idle timers.
   void release_unused_descriptors();
   void remove_all_targets();
 

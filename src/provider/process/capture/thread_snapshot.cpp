@@ -76,7 +76,9 @@ StepTask<Status> SnapshotTaker::take_snapshot() {
       bool has_sample = false;
       for (TimePoint check_time = Clock::now() + kSampleDelay; !(has_sample = copy_sample());) {
         const TimePoint now = Clock::now();
-        if (now >= attempt_deadline || (now >= check_time && !is_in_context(process_, thread_id_, {}))) break;
+        const bool may_fire =
+            now < check_time || (is_in_context(process_, thread_id_, {}) && !timer_->has_thread_exited());
+        if (now >= attempt_deadline || !may_fire) break;
         if (now >= check_time) check_time = now + (now - attempt_time);
         co_yield now + std::clamp<Duration>((now - attempt_time) / 16, kSamplePollInterval, 5ms);
       }
@@ -195,7 +197,7 @@ bool SnapshotTaker::may_interrupt() {
 bool SnapshotTaker::has_observed_signal_mask() {
   if (record->mask_observation_count >= kMinMaskObservationCount) return true;
   // The mask of a thread that waits for a CPU stays the same.
-  if (mask_timer_ && !mask_timer_->find_sample()) return false;
+  if (mask_timer_ && !mask_timer_->has_fired()) return false;
   mask_timer_.reset();
   if (++record->mask_observation_count >= kMinMaskObservationCount)
     return false;  // Reads the mask once more.
@@ -291,6 +293,7 @@ Result<bool> SnapshotTaker::copy_stopped_thread() {
   if (result.error_code != 0 && result.error_code != ESRCH)
     return make_error(result.error_code, "PTRACE_SEIZE: {}", get_error_name(result.error_code));
   if (state != ThreadStop::State::kStopped) return false;
+  if (result.fired_timer) record->timer.keep_timer(std::move(result.fired_timer), process_);
   user_registers = result.registers;
   if (!result.is_group_stop) snapshot.blocked_context.reset();
   snapshot = {thread_id_, arch::convert_registers(result.registers), result.registers.thread_pointer,

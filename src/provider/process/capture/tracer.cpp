@@ -14,9 +14,8 @@
 
 #include "base/common/event_count.h"
 #include "base/common/polling_round.h"
-#include "base/common/thread_pool.h"
 #include "provider/process/capture/call_completion.h"
-#include "provider/process/helper_process.h"
+#include "provider/process/capture/tracer_pool.h"
 #include "provider/process/stop_state.h"
 
 // glibc's other name of sigaction. ThreadSanitizer intercepts the usual one, and delays the handler.
@@ -43,13 +42,12 @@ constexpr std::chrono::nanoseconds kPollInterval = 5ms;
 // Of a tracer that only completes calls. It also wakes at each stop of a thread.
 constexpr Duration kMinCompletionCheckInterval = 10ms;
 constexpr Duration kMaxCompletionCheckInterval = 500ms;
-constexpr int kParentDeathSignal = SIGPWR;
+// A thread that resumes takes the CPU of a worker or of the event loop for a time slice. So after the end of
+// a capture it stays stopped until no other has ended for the first time, but at most for the second.
+constexpr Duration kReplyDelay = 200us;
+constexpr Duration kMaxReplyDelay = 1ms;
 
-ThreadPool& get_tracers() {
-  // There is one job for each round. The exit of this process does not wait for it.
-  static auto* const tracers = new ThreadPool({.burst_thread_count = SIZE_MAX, .max_thread_count = SIZE_MAX});
-  return *tracers;
-}
+std::atomic<TimePoint> last_capture_time;
 
 TGFS_UNINSTRUMENTED void cancel_seizure(int /*signal_number*/, siginfo_t* /*info*/, void* context) {
   arch::cancel_system_call(*static_cast<ucontext_t*>(context), SYS_ptrace);
@@ -188,7 +186,7 @@ class Tracee : private StopRequest {
       forget_thread();
   }
 
-  // These two are for the tracer's parent thread, before the tracer's start and after its exit.
+  // These two are for the node server, before the round's start and after the tracer's exit.
   void prepare_trace() { report_.emplace(process, thread_id); }
   void finish_trace() {
     report_.reset();
@@ -244,6 +242,7 @@ class Tracee : private StopRequest {
       // The signal is suppressed, because the thread may have installed a handler since it was chosen.
       intercepted_signal_ = 0;
       waitid(P_PID, thread_id, &info, WSTOPPED | WNOHANG | __WALL);  // Suppresses it if the tracer dies.
+      move_timer(result.fired_timer);
     }
     close_timer();
     report_->record_stop(result.is_group_stop);
@@ -277,12 +276,16 @@ class Tracee : private StopRequest {
     deadline_ = std::min(deadline_, Clock::now() + (timer->can_sample() ? kStopTimeout : kPollInterval));
   }
 
-  void close_timer() {
-    if (!timer) return;
+  void move_timer(std::unique_ptr<UserModeTimer>& new_owner) {
     UserModeTimer* const released = timer.release();
     std::atomic_signal_fence(std::memory_order_seq_cst);  // SIGKILL must not leave it with two owners.
-    closed_timer_.reset(released);
-    released->close_event();
+    new_owner.reset(released);
+  }
+
+  void close_timer() {
+    if (!timer) return;
+    move_timer(closed_timer_);
+    closed_timer_->close_event();
   }
 
   // PTRACE_DETACH needs a stop, but the exit of the tracer detaches in any state, and wakes no sleeping
@@ -317,7 +320,7 @@ class Tracee : private StopRequest {
 };
 
 // The threads that one tracer stops together.
-class TraceRound : public std::enable_shared_from_this<TraceRound> {
+class TraceRound final : public TracerJob, public std::enable_shared_from_this<TraceRound> {
  public:
   // Adds `request` to the calling thread's open round, which it stores in `round`.
   static Tracee& add_request(StopRequest request, std::shared_ptr<TraceRound>& round) {
@@ -335,8 +338,10 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
     const TimePoint start_time = std::exchange(start_time_, std::min(start_time_, Clock::now()));
     if (start_time == kNever) add_bystanders();
     lock.unlock();
-    if (tracer_id_ == 0 && start_time < Clock::now() - kPollInterval) get_tracers().retry_thread_creation();
-    if (start_time == kNever) get_tracers().submit_job([self = shared_from_this()] { self->run_tracer(); });
+    if (tracer_id_ == 0 && start_time < Clock::now() - kPollInterval) retry_tracer_creation();
+    if (start_time != kNever) return;
+    std::ranges::for_each(tracees_, &Tracee::prepare_trace);
+    submit_tracer_job(shared_from_this());
   }
 
   // Requires that the tracer has started.
@@ -348,6 +353,7 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
 
   std::atomic<bool> has_ended = false;  // The tracer has exited, or only completes calls.
   std::atomic<bool> is_tracer_exiting = false;
+  std::atomic<TimePoint> capture_time;  // When the last of its captures ended without `release`.
   EventCount releases;
 
  private:
@@ -365,18 +371,16 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
     return std::ranges::count_if(tracees_, [state](const Tracee& tracee) { return tracee.state == state; });
   }
 
-  void run_tracer() {
-    [[maybe_unused]] thread_local const int name_result = prctl(PR_SET_NAME, kTracerThreadName);
-    std::ranges::for_each(tracees_, &Tracee::prepare_trace);
-    if (const int error_code = run_in_helper_process([this] { trace_threads(); }, kParentDeathSignal)) {
-      for (Tracee& tracee : tracees_) tracee.fail(error_code);
+  void finish_job(int error_code) override {
+    for (Tracee& tracee : tracees_) {
+      if (error_code != 0) tracee.fail(error_code);
+      tracee.finish_trace();
     }
-    std::ranges::for_each(tracees_, &Tracee::finish_trace);
     has_ended = true;
     end_polling_rounds();
   }
 
-  void trace_threads() {
+  void run_in_tracer() override {
     tracer_id_ = gettid();
     // No thread is stopped yet while a seizure waits.
     if (int timer = 0; start_seizure_timer(tracer_id_, timer)) {
@@ -407,12 +411,17 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
     if (has_server_died || received == SIGTERM) std::ranges::for_each(tracees_, &Tracee::expire_deadline);
   }
 
+  TimePoint get_resume_time() const {
+    return std::min(last_capture_time.load() + kReplyDelay, capture_time.load() + kMaxReplyDelay);
+  }
+
   void resume_threads(TimePoint now) {
+    const bool has_replied = now >= get_resume_time();
     for (Tracee& tracee : tracees_) {
       const auto protects_tracee = [&](const Tracee& other) {
         return other.process == tracee.process && other.protects_bystanders();
       };
-      const bool is_free = tracee.state == State::kStopped && tracee.is_released &&
+      const bool is_free = tracee.state == State::kStopped && tracee.is_released && has_replied &&
                            std::ranges::none_of(tracees_, protects_tracee);
       if (!is_free && !tracee.is_pause_over(now)) continue;
       if (!tracee.awaits_diverted_signal(now)) tracee.resume();
@@ -445,7 +454,9 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
       const bool needs_polling = std::ranges::any_of(tracees_, &Tracee::needs_polling);
       const Duration delay =
           needs_polling ? std::clamp<Duration>(interval, 20us, kMaxCheckInterval) : kPollInterval;
-      releases.wait_for_event(release_count, Clock::now() + delay);
+      const TimePoint resume_time = get_resume_time();
+      releases.wait_for_event(release_count,
+                              std::min(Clock::now() + delay, resume_time > now ? resume_time : kNever));
     }
   }
 
@@ -506,6 +517,8 @@ class TraceRound : public std::enable_shared_from_this<TraceRound> {
 ThreadStop::ThreadStop(StopRequest request) : tracee_(TraceRound::add_request(std::move(request), round_)) {}
 
 ThreadStop::~ThreadStop() {
+  if (tracee_.state == State::kStopped && !tracee_.is_released)
+    round_->capture_time = last_capture_time = Clock::now();
   tracee_.is_released = true;
   if (tracee_.state == State::kWaiting || !round_->has_held_thread()) round_->releases.add_event();
 }

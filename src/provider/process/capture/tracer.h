@@ -29,7 +29,8 @@ struct StopResult {
   int error_code = 0;  // Of PTRACE_SEIZE. EINTR if it has waited too long for an execve of the process.
   arch::UserRegisters registers{};
   std::optional<arch::VectorRegisters> vector_registers;
-  bool is_group_stop = false;  // A signal had already stopped the thread.
+  bool is_group_stop = false;                  // A signal had already stopped the thread.
+  std::unique_ptr<UserModeTimer> fired_timer;  // The request's, if its signal has stopped the thread.
 };
 
 class Tracee;
@@ -48,8 +49,8 @@ class ThreadStop {
 
   explicit ThreadStop(StopRequest request);
   ThreadStop(const ThreadStop&) = delete;
-  // Lets the thread run, together with the others of its tracer. A thread that resumed earlier would take the
-  // caller's CPU for a time slice.
+  // Lets the thread run within a millisecond, together with the others of its tracer. A thread that resumed
+  // earlier would take the CPU from the caller's reply for a time slice.
   ~ThreadStop();
 
   // A change to kStopped or kEnded ends the polling rounds, or happens by `get_next_poll_time`.

@@ -34,18 +34,18 @@ class UserModeTimer {
   // error if a later call may succeed. Waits for an execve of the thread's process.
   static Result<std::unique_ptr<UserModeTimer>> create(pid_t thread_id, TimerUse use);
 
-  explicit UserModeTimer(FileDescriptor event) : event_(std::move(event)) { map_ring(); }
+  UserModeTimer(FileDescriptor event, TimerUse use);
   UserModeTimer(const UserModeTimer&) = delete;
   ~UserModeTimer() { close_event(); }
 
+  TimerUse get_use() const { return use_; }
   // Does not call the allocator. No other method may follow.
   void close_event();
-  // Does nothing if the ring is mapped.
-  void map_ring();
-  void unmap_ring();
   // False if the user has no lockable memory left for samples.
   bool can_sample() const { return ring_ != nullptr; }
-  // Sends no signal if `signal_number` is 0. A timer without one may be armed again after its sample.
+  // Requires `can_sample`. An execve in another thread gives that one the ID of the main thread.
+  bool has_thread_exited() const;
+  // Sends no signal if `signal_number` is 0. A timer may be armed again after it has fired.
   bool arm(int signal_number);
   // Returns false if the timer may have fired.
   bool cancel();
@@ -55,38 +55,48 @@ class UserModeTimer {
   bool has_sent(const siginfo_t& signal) const {
     return is_timer_code(signal.si_code) && signal.si_fd == event_.get();
   }
-  // Returns nothing until the timer has fired. Makes no system call.
+  // These two require `can_sample`, and make no system call.
+  bool has_fired() const { return find_record().has_value(); }
+  // Requires TimerUse::kSample. Returns nothing until the timer has fired.
   std::optional<StackSample> find_sample() const;
 
  private:
+  size_t get_mapping_size() const;
+  // Returns the position of the record of a sample in the ring.
+  std::optional<uint64_t> find_record() const;
+
   FileDescriptor event_;
+  const TimerUse use_;
+  int signal_number_ = 0;
   perf_event_mmap_page* ring_ = nullptr;
 };
 
-// Keeps a thread's sampling timer between reads, and whether the kernel refuses its timers. Thread-safe.
+// Keeps a thread's timers between reads, and whether the kernel refuses its timers. Thread-safe.
 class TimerSlot {
  public:
   TimerSlot() = default;
   TimerSlot(const TimerSlot&) = delete;
-  ~TimerSlot();
+  ~TimerSlot() { close_timers(); }
 
   bool is_refused() const { return is_refused_; }
   // As UserModeTimer::create.
   Result<std::unique_ptr<UserModeTimer>> take_timer(const Process& process, pid_t thread_id, TimerUse use);
-  // `timer` is for TimerUse::kSample, and has given its sample. Its ring counts as the user's locked memory,
-  // which io_uring and MSG_ZEROCOPY compare with RLIMIT_MEMLOCK, so the ring stays only if neither `process`
-  // nor the node server is subject to that limit.
+  // `timer` has fired. Its ring counts as the user's locked memory, which io_uring and MSG_ZEROCOPY compare
+  // with RLIMIT_MEMLOCK, so it stays only if neither `process` nor the node server is subject to that limit.
+  // The event alone must not stay: mapping its ring again would wait for an RCU grace period.
   void keep_timer(std::unique_ptr<UserModeTimer> timer, const Process& process);
-  // Closes the timer unless it has been used since the previous call.
-  void close_idle_timer();
+  // Closes the timers after a minute without use, or if a limit now forbids them.
+  void release_idle_timers(const Process& process);
 
  private:
-  std::unique_ptr<UserModeTimer> take_kept_timer();
+  std::unique_ptr<UserModeTimer> take_kept_timer(TimerUse use);
+  void close_timers();
 
   std::atomic<bool> is_refused_ = false;
-  std::mutex mutex_;  // Guards the members below.
-  std::unique_ptr<UserModeTimer> timer_;
-  std::optional<bool> keeps_ring_;  // Decided again after each call of `close_idle_timer`.
+  std::mutex mutex_;                                      // Guards the members below.
+  std::array<std::unique_ptr<UserModeTimer>, 2> timers_;  // By TimerUse.
+  TimePoint use_time_;
+  std::optional<bool> may_keep_timers_;
 };
 
 // Whether samples can be taken only in user mode, so that they under-count system calls.
