@@ -132,7 +132,7 @@ void release_exited_processes(const std::weak_ptr<ProviderState>& weak_state) {
     std::this_thread::sleep_for(kExitCheckInterval);
     const auto state = weak_state.lock();
     if (!state) return;
-    state->modules.release_unused_descriptors();
+    state->modules.release_unused_descriptors(Clock::now());
     if (state->scanner.has_exited_rank()) std::ignore = state->scanner.scan_processes();
   }
 }

@@ -19,11 +19,11 @@ Result<std::vector<pid_t>> CaptureTarget::list_threads() {
   });
 }
 
-void CaptureTarget::release_idle_timers() {
+void CaptureTarget::release_idle_timers(TimePoint now) {
   std::unique_lock lock(mutex);
   const auto records = threads;
   lock.unlock();
-  for (const auto& [thread_id, record] : records) record->timer.release_idle_timers(*process);
+  for (const auto& [thread_id, record] : records) record->timer.release_idle_timers(*process, now);
 }
 
 std::shared_ptr<CaptureTarget> ModuleCache::get_target(const Process& process) {
@@ -31,9 +31,9 @@ std::shared_ptr<CaptureTarget> ModuleCache::get_target(const Process& process) {
                                  [&] { return std::make_shared<CaptureTarget>(process.shared_from_this()); });
 }
 
-void ModuleCache::release_unused_descriptors() {
-  targets_.erase_values([](CaptureTarget& target) {
-    target.release_idle_timers();
+void ModuleCache::release_unused_descriptors(TimePoint now) {
+  targets_.erase_values([now](CaptureTarget& target) {
+    target.release_idle_timers(now);
     return target.process->has_exited();
   });
 }

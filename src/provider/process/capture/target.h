@@ -57,7 +57,7 @@ struct CaptureTarget {
   // As Process::list_threads. Removes the records of all other threads.
   Result<std::vector<pid_t>> list_threads();
 
-  void release_idle_timers();
+  void release_idle_timers(TimePoint now);
 
   const ProcessPointer process;
   std::array<std::atomic<Duration>, 2> read_times{};  // Of a read's steps, by ThreadSelection. 0 if unknown.
@@ -73,7 +73,7 @@ class ModuleCache {
   // Does not block.
   std::shared_ptr<CaptureTarget> get_target(const Process& process);
   // Removes the targets that have exited, and idle timers.
-  void release_unused_descriptors();
+  void release_unused_descriptors(TimePoint now);
   void remove_all_targets();
 
   LruCache<Digest, unwind::CodeFile> files{1024};  // By identity.

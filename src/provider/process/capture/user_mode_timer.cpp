@@ -198,11 +198,11 @@ void TimerSlot::keep_timer(std::unique_ptr<UserModeTimer> timer, const Process& 
   use_time_ = Clock::now();
 }
 
-void TimerSlot::release_idle_timers(const Process& process) {
+void TimerSlot::release_idle_timers(const Process& process, TimePoint now) {
   std::unique_lock lock(mutex_);
   may_keep_timers_.reset();
   if (!timers_[0] && !timers_[1]) return;
-  const bool is_idle = Clock::now() - use_time_ >= kIdleTimeout;
+  const bool is_idle = now - use_time_ >= kIdleTimeout;
   lock.unlock();
   if (is_idle || !is_exempt_from_memory_limit(process)) close_timers();
 }

@@ -86,7 +86,7 @@ class TimerSlot {
   // The event alone must not stay: mapping its ring again would wait for an RCU grace period.
   void keep_timer(std::unique_ptr<UserModeTimer> timer, const Process& process);
   // Closes the timers after a minute without use, or if a limit now forbids them.
-  void release_idle_timers(const Process& process);
+  void release_idle_timers(const Process& process, TimePoint now);
 
  private:
   std::unique_ptr<UserModeTimer> take_kept_timer(TimerUse use);

@@ -36,10 +36,10 @@ TEST_F(PreparedTargetTest, KeepsOneTimerWhileReadsContinue) {
       capture_stack();
       return count_timers() == initial_count + kept_count;
     }));
-    modules.release_unused_descriptors();
+    modules.release_unused_descriptors(Clock::now());
     EXPECT_EQ(count_timers(), initial_count + kept_count);
   }
-  modules.release_unused_descriptors();
+  modules.release_unused_descriptors(Clock::now() + std::chrono::minutes(1));
   EXPECT_EQ(count_timers(), initial_count);
 }
 
