@@ -227,11 +227,13 @@ class NameOperation {
 
   // Whether another member that shares the directory has renamed the file since the open. A second rename
   // would replace it with whatever has taken its old name.
-  bool is_renamed(const Location& destination) const {
-    const auto is_opened = [this](const InodePointer& inode) {
-      return opened_inode_ && inode && inode->is_same_file(*opened_inode_);
+  bool is_renamed(const LocationPointer& directory, const std::string& name) const {
+    const auto has_opened_inode = [this](const LocationPointer& parent, const std::string& child_name) {
+      const Result<LocationPointer> child = pin_child(parent, child_name, Blocking::kAllowed);
+      return child && (*child)->inode && (*child)->inode->is_same_file(*opened_inode_);
     };
-    return is_opened(destination.inode) && !is_opened(location_->inode);
+    return command_.accepts_no_work && opened_inode_ && has_opened_inode(directory, name) &&
+           !has_opened_inode(location_->parent, lookup_.name);
   }
 
   Status check_rename(const Location& destination) const {
@@ -254,11 +256,16 @@ class NameOperation {
   Status rename_entry() const {
     Result<LocationPointer> destination = find_destination();
     if (!destination) return forward_error(destination);
-    if (command_.accepts_no_work && is_renamed(**destination)) return {};
-    if (Status status = check_rename(**destination); !status || is_check()) return status;
     const LocationPointer directory = (*destination)->parent;
     const std::string name = (*destination)->name;
+    if (is_renamed(directory, name)) return {};
+    Status status = check_rename(**destination);
     destination->reset();  // As in remove_entry.
+    if (status && !is_check()) status = move_name(directory, name);
+    return !status && status.error().code != EINPROGRESS && is_renamed(directory, name) ? Status() : status;
+  }
+
+  Status move_name(const LocationPointer& directory, const std::string& name) const {
     const auto rename_with = [&](unsigned flags) {
       return check_call(syscall(SYS_renameat2, get_directory_descriptor(), lookup_.name.c_str(),
                                 directory->inode->get_descriptor(), name.c_str(), flags),
@@ -267,11 +274,7 @@ class NameOperation {
     Status status = rename_with(change_.may_replace ? 0 : RENAME_NOREPLACE);
     if (!status && status.error().code == EINVAL && !change_.may_replace)
       status = rename_with(0);  // As on NFS.
-    if (status) return sync_directory(*directory->inode);
-    const Result<LocationPointer> current = pin_child(directory, name, Blocking::kAllowed);
-    const bool has_lost_race =
-        current && (*current)->inode && (*current)->inode->is_same_file(*location_->inode);
-    return has_lost_race ? report_no_work(status) : status;
+    return status ? sync_directory(*directory->inode) : status;
   }
 
   const NameCommand& command_;

@@ -123,7 +123,8 @@ def test_members_that_share_a_directory_all_succeed(start_cluster, tmp_path):
     (tmp_path / "shared").mkdir()
     cluster = start_cluster(generate_workload(8, 1), "--export", f"rw={tmp_path}/shared:rw")
     script = """mkdir -p a/b/c; echo one > a/b/file; ln -s ../moved a/b/link; mv a/b/file a/moved; chmod 600 a/moved
-                mv a new; rm -r new/b; tgfs mkdir -p rw/x/y/z; tgfs rm -r rw/x"""
+                mv a new; for _ in 1 2 3 4 5; do mv new old; mv old new; done
+                rm -r new/b; tgfs mkdir -p rw/x/y/z; tgfs rm -r rw/x"""
     subprocess.run(["sh", "-ec", script], cwd=cluster.mount / GROUP, env=cluster.environment, umask=0o22, check=True)
     assert describe_tree(tmp_path / "shared") == {"new": ("drwxr-xr-x", None), "new/moved": ("-rw-------", b"one\n")}
 
