@@ -17,7 +17,7 @@ configure_release = sysroot=$(call GLIBC_SYSROOT,$(shell uname -m)) && $(configu
 build_packages = cpack --config $(1)/CPackConfig.cmake -B dist && rm -rf dist/_CPack_Packages dist/*.json
 
 .PHONY: all demo configure-tests build-tests test test-sanitized fuzz bench lint install dist aarch64 dist-aarch64 guests test-emulated \
-  test-emulated-short clean
+  test-emulated-short test-kubernetes clean
 .NOTPARALLEL:
 
 # Builds tgfs and tgfsd into $(BUILD_DIRECTORY)/bin, for this system's glibc.
@@ -49,6 +49,10 @@ test-sanitized: configure-tests
 	cmake --build $(BUILD_DIRECTORY) --target libtgfs
 	scripts/test-sanitized address,undefined $(PYTEST_OPTIONS)
 	scripts/test-sanitized thread $(PYTEST_OPTIONS)
+
+# Launches on a real Kubernetes cluster, which it starts in namespaces. Needs root and packages/kubernetes.txt.
+test-kubernetes: build-tests
+	$(PYTHON) -m pytest tests/kubernetes $(PYTEST_OPTIONS)
 
 # Runs each fuzz target for a few seconds under sanitizers. See docs/testing.md.
 fuzz:

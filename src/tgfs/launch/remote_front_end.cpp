@@ -152,23 +152,22 @@ Status start_forwarder(const SessionDirectory& session, const LaunchPlan& plan) 
       .map([](const std::string& /*path*/) {});
 }
 
-MessagesByName stop_remote_front_ends(const SessionDirectory& session, const LaunchRecord& record,
-                                      const std::set<std::string>& cleaned_hosts) {
-  MessagesByName errors;
+Status stop_remote_front_ends(const SessionDirectory& session, const LaunchRecord& record,
+                              const std::set<std::string>& visited_hosts) {
   for (const RemoteFrontEnd& front_end : record.front_ends) {
     // Every agent clears the directory that an agent has chosen.
-    if (!record.plan || (cleaned_hosts.contains(front_end.host) && record.plan->standby_directory.empty()))
+    if (!record.plan || (visited_hosts.contains(front_end.host) && record.plan->standby_directory.empty()))
       continue;
     const Result<HostReport> report =
         run_front_end_agent(session, *record.plan, front_end.host,
                             {.should_stop = true,
                              .timeout = kStopTimeout,
                              .front_end = FrontEndRequest{.directory = front_end.directory}});
-    if (const std::string error = report ? report->error : report.error().message;
-        !error.empty() && !front_end.address.empty())
-      errors[front_end.host] = error;
+    if (!report) return forward_error(report);
+    if (!report->error.empty() && !front_end.address.empty() && front_end.host == record.plan->standby_host)
+      print_diagnostic(fmt::format("the standby on {} may remain: {}", front_end.host, report->error));
   }
-  return errors;
+  return {};
 }
 
 Status run_forwarder(const SessionDirectory& session) {

@@ -22,10 +22,10 @@ Status start_forwarder(const SessionDirectory& session, const LaunchPlan& plan);
 Result<MessagesByName> start_standby(const SessionDirectory& session, const LaunchPlan& plan,
                                      const std::string& address);
 
-// Ends the front ends of `record` on other hosts, and clears their directories. `cleaned_hosts` have had an
-// agent of this shutdown. Returns the cause for each host that did not confirm.
-MessagesByName stop_remote_front_ends(const SessionDirectory& session, const LaunchRecord& record,
-                                      const std::set<std::string>& cleaned_hosts);
+// Ends the front ends of `record` that the shutdown has missed, and clears their directories. `visited_hosts`
+// have had a login of this shutdown.
+Status stop_remote_front_ends(const SessionDirectory& session, const LaunchRecord& record,
+                              const std::set<std::string>& visited_hosts);
 
 // The body of `tgfs forward`, which reports its readiness as `tgfsd` does.
 Status run_forwarder(const SessionDirectory& session);

@@ -68,8 +68,9 @@ class SessionShutdown {
       std::ignore = remove_dead_mount(mount_point);
     std::ignore = remove_stale_mount(session_);
     // Each step runs even if an earlier one has failed. A front end that was starting may have mounted since.
-    for (const Status& status : {end_local_remnants(), log_in_to_hosts(), end_remote_front_ends(),
-                                 end_local_processes(), remove_stale_mount(session_)}) {
+    for (const Status& status :
+         {end_local_remnants(), log_in_to_hosts(), stop_remote_front_ends(session_, record_, visited_hosts_),
+          end_local_processes(), remove_stale_mount(session_)}) {
       if (!status) return forward_error(status);
     }
     return send_exits().map([this] { return finish_shutdown(); });
@@ -279,6 +280,7 @@ class SessionShutdown {
 
   Status clean_hosts(const HostList& hosts) {
     if (hosts.empty()) return {};
+    visited_hosts_.insert(hosts.begin(), hosts.end());
     return stop_remote_daemons(session_, plan_, hosts, stop_policy_, has_unconfirmed_host(hosts))
         .map([&](RemoteStop outcome) {
           for (const std::string& host : hosts) {
@@ -290,14 +292,6 @@ class SessionShutdown {
             }
           }
         });
-  }
-
-  // They have ended by themselves, unless the shutdown did not reach them.
-  Status end_remote_front_ends() {
-    if (const MessagesByName errors = stop_remote_front_ends(session_, record_, cleaned_hosts_);
-        !errors.empty())
-      print_diagnostic("a front end may remain on:" + format_messages(errors));
-    return {};
   }
 
   Status end_local_processes() {
@@ -380,6 +374,7 @@ class SessionShutdown {
   bool is_continuation_ = false;  // An earlier call has shut down the tree.
   Names cleaned_hosts_;           // An agent has ended their daemons, and resumed what those left stopped.
   Names released_hosts_;          // No longer in the job, whose processes there have ended.
+  Names visited_hosts_;
   Names unreached_daemons_;
   MessagesByName login_errors_;
   AllocationState allocation_ = AllocationState::kActive;

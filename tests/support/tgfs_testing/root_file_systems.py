@@ -5,6 +5,8 @@ import shutil
 import subprocess
 from pathlib import Path
 
+from tgfs_testing.locations import TGFS_PROGRAM, TGFSD_PROGRAM
+
 # The thread blocks in `wait_for_peers`.
 RANK_SOURCE = """
 #include <unistd.h>
@@ -21,9 +23,17 @@ def _create_skeleton(root: Path) -> None:
     subprocess.run(command, input=RANK_SOURCE, text=True, check=True)
 
 
+def _copy_libraries(root: Path, programs: list[str]) -> None:
+    libraries = set(re.findall(r"(/\S+) \(0x", subprocess.check_output(["ldd", *programs], text=True)))
+    for library in libraries:
+        (root / library[1:]).parent.mkdir(parents=True, exist_ok=True)
+        shutil.copy(library, root / library[1:])
+
+
 def create_shell_less_root(root: Path) -> None:
-    """Create a root whose only program is `/bin/rank`."""
+    """Create a root with only `/bin/rank` and glibc."""
     _create_skeleton(root)
+    _copy_libraries(root, [str(TGFS_PROGRAM), str(TGFSD_PROGRAM)])
 
 
 def create_busybox_root(root: Path) -> None:
@@ -42,9 +52,4 @@ def create_glibc_root(root: Path) -> None:
     programs = [str(shutil.which(name)) for name in names]
     for program in programs:
         shutil.copy(program, root / "bin")
-    libraries = set(re.findall(r"(/\S+) \(0x", subprocess.check_output(["ldd", *programs], text=True)))
-    [libc] = [Path(path) for path in libraries if path.endswith("/libc.so.6")]
-    libraries |= {str(libc.with_name(name)) for name in ("libm.so.6", "libdl.so.2", "libpthread.so.0")}
-    for library in libraries:
-        (root / library[1:]).parent.mkdir(parents=True, exist_ok=True)
-        shutil.copy(library, root / library[1:])
+    _copy_libraries(root, [*programs, str(TGFS_PROGRAM), str(TGFSD_PROGRAM)])
