@@ -1,6 +1,8 @@
-"""`tgfs up --front-end-host`, `--copy-programs` and `--user`, through a real sshd."""
+"""`tgfs up --front-end-host`, `--standby`, `--copy-programs` and `--user`, through a real sshd."""
 
 from host_network import HOME_DIRECTORY, SHARED_DIRECTORY, USER_ID
+
+from tgfs_testing import wait_until
 
 
 def test_workstation_that_reaches_only_the_ssh_ports_uses_the_session(network):
@@ -39,3 +41,28 @@ def test_user_option_needs_root_and_an_account(network):
     for name in ("absent", ""):
         errors = network.run_command("tgfs", "up", "--user", name, as_root=True, expected_status=1).stderr
         assert f"--user {name}: no such user" in errors
+
+
+def test_standby_serves_its_host_and_ends_with_the_session(network):
+    output = network.run_command("tgfs", "up", "--hosts", "cn[5-6]", "--standby", "n1").stdout
+    assert f"standby: n1:{HOME_DIRECTORY}/session" in output
+    assert "nodes_up: 2" in network.run_command("tgfs", "status", host="n1").stdout
+    network.run_command("tgfs", "down")
+    assert network.run_command("find", "session", "-name", "key", host="n1").stdout == ""
+
+
+def test_down_on_the_host_of_the_standby_logs_in_to_a_node_that_does_not_confirm(network):
+    network.run_command("tgfs", "up", "--hosts", "cn[5-6]", "--standby", "n1")
+    network.run_command("kill", "-STOP", network.get_daemons()["cn5"]["pid"], host="cn5")
+    assert "no confirmation from cn5" in network.run_command("tgfs", "down", host="n1", expected_status=3).stderr
+    wait_until(lambda: not network.list_tgfs_processes(), "the exit of every tgfs process")
+
+
+def test_failed_standby_leaves_a_partial_session(network):
+    directory = f"{SHARED_DIRECTORY}/shared_session"
+    network.run_command("install", "-d", "-m", "700", "-o", USER_ID, directory, as_root=True)
+    command = ["tgfs", "--session", directory]
+    errors = network.run_command(*command, "up", "--hosts", "cn5", "--standby", "n1", expected_status=3).stderr
+    assert "name another with --standby HOST:DIR" in errors
+    assert "nodes_up: 1" in network.run_command(*command, "status").stdout
+    network.run_command(*command, "down")
