@@ -150,8 +150,8 @@ TGFS_API void tgfs_free_names(tgfs_names* names);
 /* Returns the set of `names`, escaped for use in a selector. The caller frees it with free(). */
 TGFS_API char* tgfs_fold_set(const char* const* names, size_t name_count);
 
-/* The same for sets of numbers, such as ranks. Expansion fails with EDOM for a set that has other names or
- * zero padding. The caller frees either result with free(). */
+/* The same for sets of numbers, such as ranks. Expansion gives ascending numbers, or EDOM for a set that has
+ * other names or zero padding. The caller frees either result with free(). */
 TGFS_API uint64_t* tgfs_expand_numbers(const char* set, size_t* number_count);
 TGFS_API char* tgfs_fold_numbers(const uint64_t* numbers, size_t number_count);
 

@@ -8,6 +8,8 @@ from typing import Any, NamedTuple
 from tgfs._sets import Name, NameSet
 
 _MAX_SUMMARY_LENGTH = 60
+_MIN_LONG_SET_BYTES = 4096
+_MEMBERS_PREFIX = b' "members": "'
 
 
 def _abbreviate_text(text: str) -> str:
@@ -161,10 +163,32 @@ class Listing:
         return [entry.name for entry in self.entries]
 
 
-def _convert_members(item: dict[str, Any]) -> dict[str, Any]:
-    if isinstance(item.get("members"), str):
-        item["members"] = NameSet(item["members"])
-    return item
+def _extract_long_sets(text: bytes) -> tuple[bytes, dict[str, str]]:
+    """Replace each long value of "members" with a key, because the JSON parser is slow at megabytes of ranks."""
+    pieces: list[bytes] = []
+    sets: dict[str, str] = {}
+    copied_size = end = 0
+    # A result of many short sets is left to the parser.
+    for _ in range(len(text) // _MIN_LONG_SET_BYTES):
+        start = text.find(_MEMBERS_PREFIX, end) + len(_MEMBERS_PREFIX)
+        if start < len(_MEMBERS_PREFIX) or (end := text.find(b'"', start)) < 0:
+            break
+        if end - start >= _MIN_LONG_SET_BYTES and text.find(b"\\", start, end) < 0:
+            pieces += text[copied_size:start], b"\\u0000%d" % len(sets)
+            sets[f"\0{len(sets)}"] = str(memoryview(text)[start:end], "utf-8")
+            copied_size = end
+    return b"".join([*pieces, text[copied_size:]]), sets
+
+
+def _parse_json(text: bytes) -> Any:
+    short_text, sets = _extract_long_sets(text)
+
+    def convert_members(item: dict[str, Any]) -> dict[str, Any]:
+        if isinstance(members := item.get("members"), str):
+            item["members"] = NameSet(sets.get(members, members))
+        return item
+
+    return json.loads(short_text, object_hook=convert_members)
 
 
 def _get_content(item: dict[str, Any]) -> bytes:
@@ -173,7 +197,7 @@ def _get_content(item: dict[str, Any]) -> bytes:
 
 def parse_result(text: bytes) -> Result:
     """Parse a result or report in the format `json`."""
-    report = json.loads(text, object_hook=_convert_members)
+    report = _parse_json(text)
     filter_name, data = report.get("filter"), report.get("result")
     if filter_name == "classes":
         data = [ContentClass(item["count"], item["members"], _get_content(item)) for item in data or ()]

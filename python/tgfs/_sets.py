@@ -1,6 +1,7 @@
 """Sets of ranks, nodes and other members."""
 
 import array
+import bisect
 import contextlib
 import ctypes
 import errno
@@ -27,10 +28,17 @@ def _are_numbers(names: Iterable[Name]) -> bool:
     return set(map(type, names)) <= {int}
 
 
-def _expand_numbers(text: str) -> list[int]:
+def _expand_numbers(text: str) -> "array.array[int] | None":
+    """Return the ascending numbers, or None if `text` has another name."""
     count = ctypes.c_size_t()
-    pointer = call_function("tgfs_expand_numbers", text, ctypes.byref(count))
-    numbers: list[int] = pointer[: count.value]
+    try:
+        pointer = call_function("tgfs_expand_numbers", text, ctypes.byref(count))
+    except OSError as error:
+        if error.errno != errno.EDOM:
+            raise
+        return None
+    numbers = array.array("Q")
+    numbers.frombytes(ctypes.string_at(pointer, count.value * numbers.itemsize))
     call_function("free", pointer)
     return numbers
 
@@ -56,17 +64,20 @@ class NameSet(Set[Name]):
             self.__dict__["_text"] = names
         else:
             items = list(names)
+            self.__dict__["_numbers"] = None
             self.__dict__["_names"] = dict.fromkeys(
                 sorted(items) if _are_numbers(items) else map(_normalize_name, items)
             )
 
+    # An object for each rank would take ten times as long as the read.
+    @functools.cached_property
+    def _numbers(self) -> "array.array[int] | None":
+        return _expand_numbers(self._text)
+
     @functools.cached_property
     def _names(self) -> dict[Name, None]:
-        try:
-            return dict.fromkeys(_expand_numbers(self._text))
-        except OSError as error:
-            if error.errno != errno.EDOM:
-                raise
+        if self._numbers is not None:
+            return dict.fromkeys(self._numbers)
         return dict.fromkeys(map(_normalize_name, _expand_names(self._text)))
 
     @functools.cached_property
@@ -97,16 +108,21 @@ class NameSet(Set[Name]):
         return not self & other
 
     def __contains__(self, name: object) -> bool:
-        return (_normalize_name(name) if isinstance(name, str) else name) in self._names
+        name = _normalize_name(name) if isinstance(name, str) else name
+        numbers = self._numbers
+        if numbers is None or not isinstance(name, int):
+            return name in self._names
+        index = bisect.bisect_left(numbers, name)
+        return index < len(numbers) and numbers[index] == name
 
     def __iter__(self) -> Iterator[Name]:
-        return iter(self._names)
+        return iter(self._names if self._numbers is None else self._numbers)
 
     def __len__(self) -> int:
-        return len(self._names)
+        return len(self._names if self._numbers is None else self._numbers)
 
     def __hash__(self) -> int:
-        return hash(frozenset(self._names))
+        return hash(frozenset(self))
 
     def __reduce__(self) -> tuple[type["NameSet"], tuple[str]]:
         return NameSet, (self._text,)

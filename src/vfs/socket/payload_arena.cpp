@@ -71,7 +71,7 @@ std::optional<size_t> PayloadArena::store_content(const ChunkedContent& content,
   run_in_parallel((content.size() + kSliceBytes - 1) / kSliceBytes, [&](size_t slice) {
     char* destination = slot.data.get() + slice * kSliceBytes;
     for (const Bytes& chunk : content.get_range(slice * kSliceBytes, kSliceBytes).render_chunks())
-      destination = std::ranges::copy(chunk.view, destination).out;
+      destination += chunk.view.copy(destination, chunk.view.size());
   });
   return index;
 }
