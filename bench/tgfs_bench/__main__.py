@@ -41,6 +41,7 @@ BENCHMARKS = {
     "busy": interference.measure_busy_cores,
     "small-read": interference.measure_small_read,
     "clients": load.measure_clients,
+    "mixed-load": load.measure_mixed_load,
     "copy": load.measure_copy,
     "jobs": load.measure_jobs,
     "one-rank": load.measure_one_rank,

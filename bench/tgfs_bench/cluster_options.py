@@ -26,6 +26,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
     add("--seed", type=int, default=1, help="for the workload and the faults")
     add("--workload", type=Path, help="a workload file, instead of the options above")
     add("--filter", choices=FILTER_CASES, default="classes", help="of each read")
+    add("--where", action="store_true", help="for `clients`: select half of the ranks by a field")
     add("--samples", type=int, default=200, help="operations for each figure")
     add("--faults", type=int, default=5, help="faults for each figure")
     add("--fan-out", type=int, help="for `tgfs up`")
@@ -41,7 +42,7 @@ def load_workload(arguments: argparse.Namespace, node_count: int) -> Json:
         return dict(json.loads(arguments.workload.read_bytes()))
     if arguments.benchmark == "jobs":
         return generate_jobs(node_count, arguments.ranks_per_node)
-    return generate_workload(
+    workload = generate_workload(
         node_count,
         arguments.ranks_per_node,
         job_count=arguments.jobs,
@@ -51,6 +52,9 @@ def load_workload(arguments: argparse.Namespace, node_count: int) -> Json:
         placement=arguments.placement,
         has_distinct_stacks=arguments.benchmark == "overflow",
     )
+    if arguments.benchmark == "mixed-load":
+        workload["jobs"].append(generate_jobs(node_count, arguments.ranks_per_node)["jobs"][1])
+    return workload
 
 
 @contextlib.contextmanager

@@ -11,15 +11,21 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+import numpy as np
+
 from tgfs_bench.interference import repeat_in_processes
 from tgfs_bench.timed_client import TimedClient, summarize_latencies
-from tgfs_testing import GroupFile, Json, generate_workload
+from tgfs_testing import GroupFile, JobModel, Json, generate_workload
+from tgfs_testing.filter_cases import FIELD, FILTER_CASES
 
 JOB_COUNT = 1000
 JOB_NODE_COUNT = 2
 CLIENT_COUNT = 256
 SELECTOR_COUNT = 100
 MEAN_PAUSE_S = 0.05
+READER_COUNT = 16
+SAMPLER_COUNT = 100
+SAMPLE_PERIOD_S = 10.0
 COPY_BYTES = 2 << 20
 
 
@@ -93,18 +99,29 @@ def run_client(paths: list[Path], seed: int, end_time: float) -> list[tuple[int,
 
 
 def measure_clients(client: TimedClient, arguments: argparse.Namespace) -> Json:
-    """256 clients that read ranges of ranks with Zipf frequencies, for a tenth of --samples in seconds."""
+    """256 clients that read ranges of ranks with --filter, --where and Zipf frequencies, for a tenth of --samples in seconds."""
     cluster, generator = client.cluster, random.Random(arguments.seed)
     ranks = range(client.model.rank_count)
     selections = [ranks, *(range(*sorted(generator.sample(ranks, 2))) for _ in range(SELECTOR_COUNT - 1))]
-    paths = [cluster.mount / cluster.get_job_path("stack", f"{item[0]}-{item[-1]}") for item in selections]
+    case = FILTER_CASES[arguments.filter]
+    options = case.options | {"filter": arguments.filter}
+    values = client.model.get_field_values(FIELD, client.model.ranks)
+    max_value = np.median(values) if arguments.where else values.max()
+    if arguments.where:
+        options["where"] = f"{FIELD}<={max_value}"
+    paths = [
+        cluster.mount / cluster.get_job_path(case.file_name, f"{item[0]}-{item[-1]}", **options)
+        for item in selections
+    ]
     with multiprocessing.get_context("fork").Pool(CLIENT_COUNT) as pool:
         end_time = time.monotonic() + arguments.samples / 10
         tasks = [(paths, seed, end_time) for seed in range(CLIENT_COUNT)]
         reads = list(itertools.chain(*pool.starmap(run_client, tasks, chunksize=1)))
     distinct_results = {data[data.index(b'"status"') :]: (index, data) for index, _, data in reads if data}
     for index, data in distinct_results.values():
-        client.model.check_stacks(json.loads(data), selected=selections[index])
+        selected = np.flatnonzero(values <= max_value)
+        selected = selected[(selected >= selections[index].start) & (selected < selections[index].stop)]
+        case.check(client.model, json.loads(data), selected=selected)
     counters = cluster.run_json("status", "--format", "json")["counters"]
     figures = {name: counters.get(name) for name in ("operations", "delayed_calls", "batched_calls")}
     return {
@@ -112,6 +129,44 @@ def measure_clients(client: TimedClient, arguments: argparse.Namespace) -> Json:
         **figures,
         **summarize_latencies([latency_s for _, latency_s, _ in reads]),
     }
+
+
+def read_periodically(paths: list[Path], period_s: float, end_time: float) -> list[tuple[float, bytes]]:
+    """Read each of `paths` once a period, in turn. A latency includes the wait behind the schedule."""
+    interval_s = period_s / len(paths)
+    due_time = time.monotonic() + random.uniform(0, interval_s)
+    reads: list[tuple[float, bytes]] = []
+    results: dict[bytes, bytes] = {}
+    for path in itertools.cycle(paths):
+        if due_time >= end_time:
+            return reads
+        time.sleep(max(0.0, due_time - time.monotonic()))
+        data = time_read(path)[1]
+        reads.append((time.monotonic() - due_time, results.setdefault(data[data.index(b'"status"') :], data)))
+        due_time = due_time + interval_s if period_s else time.monotonic()
+    return reads
+
+
+def measure_mixed_load(client: TimedClient, arguments: argparse.Namespace) -> Json:
+    """16 readers of a job without a pause, beside 1,000 jobs that are each read every 10 s. Lasts as `clients`."""
+    cluster = client.cluster
+    job_paths = [cluster.mount / cluster.get_job_path("stack", job=f"job{index}") for index in range(JOB_COUNT)]
+    end_time = time.monotonic() + arguments.samples / 10
+    tasks = [([cluster.mount / client.path], 0.0, end_time)] * READER_COUNT
+    tasks += [(job_paths[index::SAMPLER_COUNT], SAMPLE_PERIOD_S, end_time) for index in range(SAMPLER_COUNT)]
+    with multiprocessing.get_context("fork").Pool(len(tasks), random.seed) as pool:
+        reads = pool.starmap(read_periodically, tasks, chunksize=1)
+    figures = {}
+    small_model = JobModel(cluster.workload, 1)
+    for name, model, parts in (
+        ("readers", client.model, reads[:READER_COUNT]),
+        ("other_jobs", small_model, reads[READER_COUNT:]),
+    ):
+        latencies_s, results = zip(*itertools.chain(*parts), strict=True)
+        for data in set(results):
+            model.check_stacks(json.loads(data))
+        figures[name] = {"read_count": len(results), **summarize_latencies(list(latencies_s))}
+    return figures
 
 
 def measure_copy(client: TimedClient, arguments: argparse.Namespace) -> Json:

@@ -21,6 +21,11 @@ Path make_batch_path(Path path) {
   return path;
 }
 
+bool can_batch_open(const Path& path) {
+  return is_shareable_path(path) && path.components.size() == kRankDepth + 2 && find_selected_ranks(path) &&
+         path.options.survey_kind == SurveyKind::kNone;
+}
+
 }  // namespace
 
 Counters GroupManager::get_counters() const {
@@ -35,13 +40,6 @@ AdmissionRequest GroupManager::make_admission_request(const Path& path, bool is_
   return {options.client_id, coordinator_.get_time() - options.lookup_duration, options.timeout,
           is_lookup || is_status_file(path),
           location ? location->nodes : select_targets(coordinator_.get_roster(), path)};
-}
-
-bool GroupManager::can_batch_open(const Path& path) {
-  const GroupOptions& options = path.options;
-  return is_shareable_path(path) && path.components.size() == kRankDepth + 2 && find_selected_ranks(path) &&
-         options.where.empty() && options.survey_kind == SurveyKind::kNone &&
-         filters_.get_filter(options.filter).value()->can_select_members();
 }
 
 void GroupManager::submit_open(const Path& path, Callback<SharedOpen> on_done) {
@@ -75,13 +73,13 @@ void GroupManager::run_open_batch(const Result<AdmissionControl::Ticket>& ticket
   Path path = calls.front().request;
   path.options.lookup_duration =
       std::min(coordinator_.get_time() - calls.front().admission.call_time, path.options.timeout);
-  const bool is_single = calls.size() == 1;
-  if (!is_single) {
+  const bool is_batch = calls.size() > 1;
+  if (is_batch) {
     RangeSet ranks;
     for (const OpenBatches::Call& call : calls) ranks |= find_selected_ranks(call.request).value();
     path = replace_selected_ranks(make_batch_path(std::move(path)), ranks);
   }
-  run_open(path, OpenMode::kRead, /*may_carry_read=*/is_single,
+  run_open(path, OpenMode::kRead, is_batch,
            [this, ticket = *ticket, calls = std::move(calls)](const Result<SharedOpen>& open) {
              admission_.release_ticket(ticket);
              if (calls.size() == 1) return calls.front().on_done(open);

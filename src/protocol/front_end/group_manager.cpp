@@ -217,22 +217,22 @@ void GroupManager::open_checked_group(const Path& path, OpenMode mode, Callback<
   };
   // Invariant: no open for a write waits for a read.
   if (mode == OpenMode::kRead) return submit_open(path, std::move(add_group));
-  run_open(path, mode, /*may_carry_read=*/false, std::move(add_group));
+  run_open(path, mode, /*is_batch=*/false, std::move(add_group));
 }
 
-void GroupManager::run_open(const Path& path, OpenMode mode, bool may_carry_read,
-                            Callback<SharedOpen> on_done) {
+void GroupManager::run_open(const Path& path, OpenMode mode, bool is_batch, Callback<SharedOpen> on_done) {
   // Relays merge the results of an open on their event loops, and a large read needs its admission first.
   Path read_path = path;
   if (path.get_selector_count() == 0) read_path.options.filter = make_single_file_filter();
   const auto filter = filters_.get_filter(read_path.options.filter);
   const bool can_carry_read =
-      may_carry_read && filter && !(*filter)->may_block() && !is_event_group(path) &&
+      !is_batch && filter && !(*filter)->may_block() && !is_event_group(path) &&
       !resources_.large_reads.contains(compute_sharing_key(path), coordinator_.get_time());
   const auto first_read = can_carry_read ? first_reads_.begin_read(read_path, mode, *filter) : nullptr;
   const auto fallback_budget = choose_memory_use(path, mode) == MemoryUse::kAny ? control_budget_ : nullptr;
   start_open(coordinator_, job_history_,
-             {path, mode, first_read, resources_.budget, fallback_budget, &locator_, &resources_.memberships},
+             {path, mode, first_read, resources_.budget, fallback_budget, &locator_, &resources_.memberships,
+              is_batch},
              [this, path, first_read, fallback_budget,
               deadline = coordinator_.get_time() + path.options.timeout - path.options.lookup_duration,
               on_done = std::move(on_done)](Result<OpenedGroup> group) {

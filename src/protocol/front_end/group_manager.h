@@ -100,7 +100,6 @@ class GroupManager final : public GroupService {
 
   // These are in group_admission.cpp.
   AdmissionRequest make_admission_request(const Path& path, bool is_lookup);
-  bool can_batch_open(const Path& path);
   void submit_open(const Path& path, Callback<SharedOpen> on_done);
   void run_open_batch(const Result<AdmissionControl::Ticket>& ticket, std::vector<OpenBatches::Call> calls);
   void finish_batched_open(const Result<SharedOpen>& open, const OpenBatches::Call& call);
@@ -120,7 +119,7 @@ class GroupManager final : public GroupService {
   void start_lookup(const Path& path, Callback<Value> on_done,
                     void (PathLookup::*start)(const Path&, Callback<Value>));
   void open_checked_group(const Path& path, OpenMode mode, Callback<GroupHandle> on_done);
-  void run_open(const Path& path, OpenMode mode, bool may_carry_read, Callback<SharedOpen> on_done);
+  void run_open(const Path& path, OpenMode mode, bool is_batch, Callback<SharedOpen> on_done);
   void render_first_read(const Path& path, const std::shared_ptr<FirstRead>& read);
   void complete_first_read(const ReadParameters& parameters, const GroupOptions& options);
   void run_read(const ReadParameters& parameters, const GroupOptions& options, TimePoint render_deadline,

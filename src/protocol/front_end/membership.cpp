@@ -23,6 +23,7 @@ RangeSet find_match_indexes(const Membership& parent, uint64_t node, const Range
 uint64_t count_storage_bytes(const Membership& membership) {
   return membership.table.names.count_storage_bytes() +
          membership.table.offsets.capacity() * sizeof(uint32_t) +
+         (membership.excluded_names ? membership.excluded_names->count_storage_bytes() : 0) +
          membership.undecided.missing_members.names.size() +
          (membership.survey.stopped_members ? membership.survey.stopped_members->size() : 0);
 }

@@ -27,7 +27,8 @@ struct Membership {
   Undecided undecided;
   std::vector<Share> shares;
   JobSurvey survey;
-  bool is_contestable = false;  // See RankRecord.
+  bool is_contestable = false;              // See RankRecord.
+  std::optional<NameTable> excluded_names;  // The matches that `where` rejected, if any.
   // Set if one open served several selectors: its membership, and the indexes of these members in that.
   std::shared_ptr<const Membership> source;
   RangeSet source_indexes;

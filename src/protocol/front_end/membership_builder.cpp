@@ -179,6 +179,7 @@ Status MembershipBuilder::finish_records(const Roster& roster) {
   return build_table(roster).map([this](Membership matches) {
     matches.survey = build_survey(matches.table);
     matches.is_contestable = is_contestable_;
+    if (!excluded_.empty()) matches.excluded_names.emplace(std::exchange(excluded_, {}));
     matches_ = std::make_shared<const Membership>(std::move(matches));
     nodes_ = std::vector<NodeRuns>();
     runs_ = std::vector<NameRun>();
@@ -221,6 +222,7 @@ Result<Membership> MembershipBuilder::build_membership(const Path& path, const R
     *membership = select_indexes(*membership, RangeSet::from_range(0, names.size()) - *removed_indexes);
   apply_earlier_job_sizes(history, targets.undecided.missing_nodes.count > 0 || targets.is_pruned);
   membership->survey = matches_->survey;
+  membership->excluded_names = matches_->excluded_names;
   const auto missing = find_missing_members(path, membership->table.names);
   if (!missing) return forward_error(missing);
   explain_missing_members(path, *missing, roster, targets.undecided);
@@ -323,6 +325,11 @@ void MembershipBuilder::apply_earlier_job_sizes(JobHistory& history, bool has_mi
 
 Result<std::vector<NameRun>> MembershipBuilder::find_missing_members(const Path& path,
                                                                      const NameTable& members) const {
+  const auto remove_decided_names = [&](std::span<const NameRun> names) {
+    std::vector<NameRun> rest = members.find_missing(names);
+    if (matches_->excluded_names) rest = matches_->excluded_names->find_missing(rest);
+    return rest;
+  };
   std::vector<NameRun> missing = list_undecided_names();
   uint32_t selector_index = 0;
   for (const PathComponent& component : path.components) {
@@ -332,21 +339,20 @@ Result<std::vector<NameRun>> MembershipBuilder::find_missing_members(const Path&
     auto expected = list_expected_names(component, scopes->second, members);
     if (!expected) return expected;
     // A selector before the last matched the prefixes of the next selector's scopes.
-    std::vector<NameRun> matched = excluded_;
+    std::vector<NameRun> matched;
     if (const auto next = scopes_.find(selector_index); next != scopes_.end()) {
       for (const auto& [prefix, scope] : next->second)
         append_name(matched, prefix.substr(0, prefix.size() - 1));
     }
     // Each step replaces its input, because a long selector makes these large.
-    *expected = members.find_missing(*expected);
+    *expected = remove_decided_names(*expected);
     if (!matched.empty()) *expected = NameTable(std::move(matched)).find_missing(*expected);
     append_runs(missing, *expected);
   }
   // No selector implies a rank that the path names literally.
   if (absent_ranks_.empty() || has_scope(is_job)) return missing;
-  const NameTable excluded_names(excluded_);
   for (const auto& [cause, affected] : absent_ranks_)
-    append_runs(missing, excluded_names.find_missing(members.find_missing(affected.names)));
+    append_runs(missing, remove_decided_names(affected.names));
   return missing;
 }
 
@@ -372,7 +378,8 @@ void MembershipBuilder::explain_missing_members(const Path& path, const std::vec
 std::vector<Share> MembershipBuilder::compute_shares(const Path& path, const Membership& membership,
                                                      uint64_t target_count, const Roster& roster) const {
   const Undecided& undecided = membership.undecided;
-  const uint64_t decided_count = membership.table.names.size() + count_names(excluded_);
+  const uint64_t decided_count =
+      membership.table.names.size() + (membership.excluded_names ? membership.excluded_names->size() : 0);
   const bool has_job = has_scope(is_job);
   std::vector<Share> shares{{decided_count, undecided.missing_members.count, has_job ? "ranks" : "members"}};
   // The size of a single job shows what the missing nodes have of it.

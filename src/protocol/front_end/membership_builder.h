@@ -40,7 +40,7 @@ class MembershipBuilder {
   bool is_exclusive() const { return is_exclusive_; }
   // Returns the nodes that have members.
   const RangeSet& get_nodes() const { return matches_->nodes; }
-  bool has_excluded_match() const { return !excluded_.empty(); }
+  bool has_excluded_match() const { return matches_->excluded_names.has_value(); }
   // Appends the nodes that have failed, but have sent a record for their claims. Its cause has no names.
   void append_node_failures(std::vector<Failure>& failures) const;
 
@@ -82,7 +82,7 @@ class MembershipBuilder {
   std::vector<NameRun> list_undecided_names() const;
   bool has_scope(bool (*predicate)(const SelectorScope&)) const;
 
-  std::vector<NodeRuns> nodes_;  // These two become `matches_`.
+  std::vector<NodeRuns> nodes_;  // These three become `matches_`.
   std::vector<NameRun> runs_;
   std::shared_ptr<const Membership> matches_;  // Its table, nodes and survey, before any rank is removed.
   std::vector<NameRun> excluded_;

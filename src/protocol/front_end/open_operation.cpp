@@ -1,5 +1,6 @@
 #include "protocol/front_end/open_operation.h"
 
+#include "protocol/front_end/early_expiry.h"
 #include "protocol/front_end/missing_nodes.h"
 #include "protocol/front_end/open_states.h"
 #include "protocol/front_end/pruned_exchange.h"
@@ -128,7 +129,7 @@ void start_split_open(Coordinator& coordinator, const std::shared_ptr<SelectorSp
 
 void start_open(Coordinator& coordinator, JobHistory& history, const OpenParameters& parameters,
                 Callback<OpenedGroup> on_done) {
-  const auto& [path, mode, first_read, budget, fallback_budget, job_locator, cache] = parameters;
+  const auto& [path, mode, first_read, budget, fallback_budget, job_locator, cache, is_batch] = parameters;
   JobLocator* const locator = find_selected_ranks(path) ? job_locator : nullptr;
   const MemoryUse memory_use = mode ? choose_memory_use(path, *mode) : MemoryUse::kAny;
   const auto context = std::make_shared<OpenContext>(OpenContext{
@@ -165,6 +166,8 @@ void start_open(Coordinator& coordinator, JobHistory& history, const OpenParamet
                 .on_done = std::move(report_group)};
   std::get<OpenOperation>(open.body).survey_kind = path.options.survey_kind;
   std::get<OpenOperation>(open.body).memory_use = memory_use;
+  if (!path.options.where.empty() && (is_batch || path.options.skips_stragglers))
+    open.on_start = [&coordinator, number](GatherId id) { skip_stuck_members(coordinator, id, number); };
   if (first_read) {
     std::get<OpenOperation>(open.body).first_read = first_read->make_request(context->targets.size());
     open.on_first_read = std::bind_front(&FirstRead::add_result, first_read);

@@ -26,6 +26,7 @@ struct OpenParameters {
   std::shared_ptr<MemoryBudget> fallback_budget;  // If set, takes what `budget` refuses.
   JobLocator* locator = nullptr;                  // If set, an open for reading may ask only some nodes.
   MembershipCache* cache = nullptr;
+  bool is_batch = false;  // `where` then does not await stuck members, which only some calls may select.
 };
 
 void start_open(Coordinator& coordinator, JobHistory& history, const OpenParameters& parameters,

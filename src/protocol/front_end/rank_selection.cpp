@@ -67,11 +67,18 @@ std::optional<Membership> derive_membership(const std::shared_ptr<const Membersh
     const bool is_whole = std::ranges::any_of(source->undecided.causes, [&](const ErrorRecord& other) {
       return other.error == cause.error && count_names(other.members) == count_names(cause.members);
     });
-    if (!is_whole) return std::nullopt;
+    // A match can be both rejected by `where` and undecided, and the batch does not await a stuck one.
+    if (!is_whole || source->excluded_names || cause.error.code == EINPROGRESS) return std::nullopt;
   }
   const NameTable& names = source->table.names;
   membership.shares = source->shares;
-  membership.shares.front().reached_count = membership.table.names.size();
+  uint64_t excluded_count = source->excluded_names ? source->excluded_names->size() : 0;
+  if (source->excluded_names && selector.names) {
+    excluded_count = source->excluded_names->find_indexes(*selector.names).size();
+    membership.undecided.missing_members =
+        fold_runs(source->excluded_names->find_missing(names.find_missing(selector.names->get_runs())));
+  }
+  membership.shares.front().reached_count = membership.table.names.size() + excluded_count;
   membership.shares.front().missing_count = membership.undecided.missing_members.count;
   membership.source = source;
   membership.source_indexes =

@@ -11,8 +11,8 @@ struct BatchedRead {
   std::function<void(std::vector<PartialResult> known_results, std::function<void()> on_end)> complete_read;
 };
 
-// `reads` have one operation and one Membership::source, and the first has the earliest deadline. Their
-// filter can select members. `on_replies` runs at the end of the round trip.
+// `reads` have one operation and one Membership::source, and the first has the earliest deadline.
+// `on_replies` runs at the end of the round trip.
 void start_read_batch(Coordinator& coordinator, const std::shared_ptr<MemoryBudget>& budget,
                       std::vector<BatchedRead> reads, std::function<void()> on_replies);
 

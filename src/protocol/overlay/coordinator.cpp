@@ -465,6 +465,7 @@ Deadlines Coordinator::compute_deadlines(Duration timeout, bool skips_stragglers
 
 GatherId Coordinator::start_exchange(Exchange exchange) {
   const GatherId id = next_id_++;
+  if (exchange.on_start) exchange.on_start(id);
   // Invariant: a `skipped` node is sent nothing, so a write is certain to have failed there. An expired
   // operation has left its group's queue out of order, and must not overtake the running one.
   const bool has_expired = get_time() >= exchange.deadlines.end;

@@ -45,6 +45,7 @@ struct Exchange {
   NodeArguments arguments;
   Deadlines deadlines;
   std::vector<PartialResult> known_results;  // Of targets that get no request, because they have replied.
+  std::function<void(GatherId)> on_start;
   std::function<void(FirstReadResult)> on_first_read;
   // Receives states of disjoint nodes. An error fails the nodes of that state.
   std::function<Status(std::string_view state)> on_state;

@@ -235,7 +235,7 @@ struct ContentPart {
   TGFS_FIELDS(slot_index, offset, bytes)
 };
 
-// No state. Has the number of a read, whose nodes then stop waiting for their members once none has
+// No state. Has the number of a read or open, whose nodes then stop waiting for their members once none has
 // responded for `max_stall_time`.
 struct ExpiryOperation {
   Duration max_stall_time{};

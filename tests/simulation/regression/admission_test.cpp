@@ -15,11 +15,12 @@ class AdmissionTest : public RaceTest {
         {.file = "stack", .selects_nodes = true, .max_bytes = ++max_bytes_, .client_id = client_id});
   }
 
-  std::vector<Group*> open_batch(const std::vector<Range>& selections) {
+  std::vector<Group*> open_batch(const std::vector<Range>& selections,
+                                 const std::string& filter = "classes") {
     open_other_group();
     std::vector<Operation*> opens;
     for (const Range& ranks : selections)
-      opens.push_back(&recorder_.open_group({.file = "stack", .ranks = ranks}));
+      opens.push_back(&recorder_.open_group({.file = "stack", .filter = filter, .ranks = ranks}));
     std::vector<Group*> groups;
     for (Operation* open : opens) groups.push_back(wait_for_result(*open).group);
     scheduler_.run_for(1s);
@@ -35,6 +36,30 @@ class AdmissionTest : public RaceTest {
     return reads;
   }
 
+  // Opens all of `selectors` at once. Returns the description of each group, and the latency of its open.
+  std::vector<std::pair<std::string, Duration>> open_selectors(const std::vector<std::string>& selectors) {
+    GroupService& service = cluster_.get_front_end().get_group_service();
+    std::vector<std::pair<std::string, Duration>> results(selectors.size());
+    size_t pending_count = selectors.size();
+    const TimePoint start_time = scheduler_.get_time();
+    open_other_group();
+    for (size_t index = 0; index < selectors.size(); ++index) {
+      const auto store_result = [&, index](const Result<GroupHandle>& handle) {
+        results[index] = {
+            handle ? service.format_members(*handle) + " " + format_undecided(service.get_undecided(*handle))
+                   : handle.error().message,
+            scheduler_.get_time() - start_time};
+        --pending_count;
+      };
+      cluster_.get_daemon(kFrontEndHost).run_task([&] {
+        service.open_group(parse_path("jobs/sim/@" + selectors[index] + "/stack").value(), OpenMode::kRead,
+                           store_result);
+      });
+    }
+    EXPECT_TRUE(scheduler_.run_until([&] { return pending_count == 0; }, 1min));
+    return results;
+  }
+
   uint64_t max_bytes_ = 1 << 20;
 };
 
@@ -47,6 +72,42 @@ TEST_F(AdmissionTest, BatchSamplesEachSelectedRankOnce) {
   EXPECT_EQ(get_outcomes(*reads[1]), "ok=5-10");
   EXPECT_EQ(get_outcomes(*reads[2]), "ok=3-5");
   EXPECT_EQ(get_process(5).reads.size() - earlier_count, 1 + get_process(11).reads.size() - unselected_count);
+}
+
+TEST_F(AdmissionTest, FilterThatCannotSelectMembersSharesTheNodesWithEqualSelections) {
+  const std::vector<Group*> groups = open_batch({{0, 12}, {3, 16}, {4, 8}}, "threads");
+  model_.end_process(7);
+  const size_t earlier_count = get_process(5).reads.size();
+  const size_t single_count = get_process(15).reads.size();
+  const std::vector<Operation*> reads = read_batch(groups);
+  EXPECT_EQ(get_outcomes(*reads[0]), "failed=7 ok=0-6,8-11");
+  EXPECT_EQ(get_outcomes(*reads[1]), "failed=7 ok=3-6,8-15");
+  EXPECT_EQ(get_outcomes(*reads[2]), "failed=7 ok=4-6");
+  EXPECT_EQ(get_process(5).reads.size() - earlier_count, get_process(15).reads.size() - single_count);
+}
+
+TEST_F(AdmissionTest, BatchWithWhereGivesEachCallTheGroupOfItsOwnOpen) {
+  model_.end_process(2);
+  const std::string where = fmt::format(":where=weight>={}", get_process(9).get_weight());
+  std::vector<std::string> selectors;
+  for (const char* ranks :
+       {"0-9", "5-13", "9-20", "all", "all:quorum=90%", "0-9:quorum=95%", "3-9:quorum=100%"})
+    selectors.push_back(ranks + where);
+  const auto results = open_selectors(selectors);
+  EXPECT_EQ(get_counter("batched_calls"), selectors.size() - 1);
+  for (size_t index = 0; index < selectors.size(); ++index)
+    EXPECT_EQ(results[index].first, open_selectors({selectors[index]}).front().first) << selectors[index];
+}
+
+TEST_F(AdmissionTest, RankThatIsStuckInWhereCostsOnlyTheOpensThatAwaitIt) {
+  get_process(4).stuck_until = scheduler_.get_time() + 3s;
+  const auto results =
+      open_selectors({"0-7:where=weight!=x", "5-11:where=weight!=x", "0-7:stragglers=skip:where=weight!=x"});
+  EXPECT_EQ(results[0].first, "0-7 ");
+  EXPECT_EQ(results[1].first, "5-11 ");
+  EXPECT_LT(results[1].second, 700ms);
+  EXPECT_TRUE(results[2].first.starts_with("0-3,5-7 ")) << results[2].first;
+  EXPECT_LT(results[2].second, 1s);
 }
 
 TEST_F(AdmissionTest, BatchFetchesContentsThatTheCacheLacks) {

@@ -49,9 +49,11 @@ void RandomClient::run_action() {
 }
 
 void RandomClient::open_burst() {
-  const GroupSpec common{.file = scheduler_.draw_one({"stack", "stack", "status"}),
-                         .timeout = scheduler_.draw_one<Duration>({400ms, 5s, 5s}),
-                         .is_read_at_open = scheduler_.draw_percent(30)};
+  GroupSpec common{.file = scheduler_.draw_one({"stack", "stack", "status"}),
+                   .timeout = scheduler_.draw_one<Duration>({400ms, 5s, 5s}),
+                   .is_read_at_open = scheduler_.draw_percent(30)};
+  // These filters cannot select members from a merged state.
+  if (scheduler_.draw_percent(40)) common.filter = common.file == "status" ? "sum" : "threads";
   const uint32_t rank_count = cluster_.get_options().model.rank_count;
   for (size_t count = 2 + scheduler_.draw_below(8); count > 0; --count) {
     GroupSpec spec = common;
