@@ -27,6 +27,9 @@ void ChildDaemon::handle_message(LinkId link, std::string_view bytes) {
   } else if (const auto* batch = std::get_if<JoinReplyBatch>(&*message);
              batch != nullptr && link == join_link_) {
     if (!batch->replies.empty()) handle_join_reply(batch->replies.back());
+  } else if (const auto* report = std::get_if<ContactReport>(&*message);
+             report != nullptr && link == join_link_) {
+    redirect_join(report->front_end_address);
   } else if (!handle_child_message(link, *message)) {
     handle_parent_message(link, *message);
   }
@@ -119,11 +122,8 @@ bool ChildDaemon::accept_session(LinkId link, const SessionState& session) {
   // Invariant: a front end with an older roster than `plan_` gets no answer until a join has told it so.
   if (session.front_end_id != session_.front_end_id && session.known_roster_version < plan_.roster.version) {
     if (session.front_end_address != session_.front_end_address &&
-        std::exchange(successor_address_, session.front_end_address) != session.front_end_address) {
-      close_join_link();
-      join_link_count_ = 0;
-      next_join_time_ = join_suppression_time_ = environment_.get_time();
-    }
+        session.front_end_address != redirect_address_)
+      redirect_join(session.front_end_address);
     return false;
   }
   record_contact();
@@ -137,9 +137,16 @@ void ChildDaemon::send_contact_report(LinkId link) {
                ContactReport{silence, session_.epoch, session_.front_end_address, config_.identity.address});
 }
 
+void ChildDaemon::redirect_join(const std::string& address) {
+  close_join_link();
+  if (std::exchange(redirect_address_, address) == address) return;
+  join_link_count_ = 0;
+  next_join_time_ = join_suppression_time_ = environment_.get_time();
+}
+
 const std::string& ChildDaemon::choose_join_address() {
   const bool is_even = join_link_count_++ % 2 == 0;
-  if (!successor_address_.empty() && is_even) return successor_address_;
+  if (!redirect_address_.empty() && is_even) return redirect_address_;
   if (!session_.standby_address.empty() && !is_even) return session_.standby_address;
   return session_.front_end_address.empty() ? config_.join_address : session_.front_end_address;
 }
@@ -201,7 +208,7 @@ void ChildDaemon::record_contact() {
   join_interval_ = {};
   orphaned_time_ = {};
   join_link_count_ = 0;
-  successor_address_.clear();
+  redirect_address_.clear();
 }
 
 void ChildDaemon::try_join() {
@@ -216,7 +223,8 @@ void ChildDaemon::try_join() {
   }
   if (environment_.get_time() >= parent_loss_time_) handle_parent_loss();
   const bool is_top_level = front_end_link_ != kNoLink;
-  if ((is_top_level || is_joining_through_relay_ || !session_.standby_address.empty()) &&
+  if ((is_top_level || is_joining_through_relay_ || !session_.standby_address.empty() ||
+       !redirect_address_.empty()) &&
       join_link_age_ > 2 * timing.get_top_level_join_interval() && environment_.is_host_silent(join_link_))
     close_join_link();
   if (join_link_age_ > (is_joining_through_relay_ ? timing.relayed_join_timeout : 2 * timing.rejoin_timeout))

@@ -54,6 +54,8 @@ class ChildDaemon : public StateMachine {
   // Returns false for the state of an earlier front end, which does not count as contact.
   bool accept_session(LinkId link, const SessionState& session);
   void send_contact_report(LinkId link);
+  // Joins at `address` next: that of a successor with an older roster, or of a standby's primary.
+  void redirect_join(const std::string& address);
   // Alternates between the front end and its standby.
   const std::string& choose_join_address();
   // Deducts the time that the request and its reply spend on the way.
@@ -84,8 +86,7 @@ class ChildDaemon : public StateMachine {
   bool has_been_admitted_ = false;
   PlanSummary plan_;
   uint32_t join_link_count_ = 0;  // Since the last contact.
-  std::string
-      successor_address_;  // Of a standby that has taken over with an older roster, until it is joined.
+  std::string redirect_address_;  // Likewise.
   std::string join_failure_ = "no answer";
   DaemonConfig config_;
 };

@@ -173,7 +173,8 @@ struct Exit {
 // A standby to a relay or node server, which answers with a ContactReport.
 struct ContactQuery {};
 
-// Also the answer to a front end whose standby has taken over.
+// Also the answer to a front end whose standby has taken over, and with only `front_end_address` a standby's
+// answer to a Join.
 struct ContactReport {
   Duration silence{};  // Since the sender's last contact with the session.
   uint64_t epoch = 0;

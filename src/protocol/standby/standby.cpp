@@ -41,8 +41,10 @@ void Standby::handle_message(LinkId link, std::string_view bytes) {
   const auto message = decode_value<Message>(bytes);
   if (const auto* report = message ? std::get_if<ContactReport>(&*message) : nullptr)
     return handle_report(link, *report);
-  // A daemon that joins here tries the front end next.
-  if (link != link_) return environment_.close_link(link);
+  if (link != link_) {
+    if (!message || !std::holds_alternative<Join>(*message)) return environment_.close_link(link);
+    return send_message(environment_, link, ContactReport{.front_end_address = daemon_.join_address});
+  }
   const auto* const envelope = message ? std::get_if<StandbyFrame>(&*message) : nullptr;
   const auto frame = decode_value<replication::Frame>(envelope != nullptr ? envelope->bytes : "");
   if (!frame) return close_link();
