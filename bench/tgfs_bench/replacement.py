@@ -1,12 +1,16 @@
 """The replacement of a front end."""
 
 import argparse
+import contextlib
 import os
 import signal
+import subprocess
 import time
 
 from tgfs_bench.timed_client import TimedClient, summarize_latencies
-from tgfs_testing import Json
+from tgfs_testing import GroupFile, Json, Session, wait_until
+from tgfs_testing.session import is_process_alive
+from tgfs_testing.standby import find_front_end_processes, signal_processes, start_standby
 
 MIN_UPTIME_S = 0.2  # A supervisor delays the successor of a front end that has only just started.
 
@@ -25,3 +29,52 @@ def measure_front_end_faults(client: TimedClient, arguments: argparse.Namespace)
             latencies_s.append(client.time_read())
         figures[name] = summarize_latencies(latencies_s)
     return figures
+
+
+def _drop_packets(session: Session) -> None:
+    """Make the front end's port silent, as that of a lost host is."""
+    port = (session.session_directory / "address").read_text().rpartition(":")[2]
+    chain = f"type filter hook input priority 0; ip daddr 127.0.0.1 th dport {port} drop;"
+    subprocess.run(["nft", f"table inet lost{port} {{ chain input {{ {chain} }}; }}"], check=True)
+
+
+def _time_takeover(client: TimedClient, primary: Session, standby: Session, fault: str) -> float:
+    path = client.path.replace(":format=json", ":format=json:timeout=30s")
+    with GroupFile(standby.mount / path) as data_file:
+        standby.run("write", f"jobs/{client.model.name}/@all/ctl", "step")
+        client.model.step()
+        processes = find_front_end_processes(primary)
+        if fault == "lost_host":
+            _drop_packets(primary)
+        start = time.perf_counter()
+        signal_processes(processes, signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
+        data = data_file.read_bytes()
+        elapsed_s = time.perf_counter() - start
+    signal_processes(processes, signal.SIGKILL)
+    client.check_result(data)
+    return elapsed_s
+
+
+def measure_takeovers(client: TimedClient, arguments: argparse.Namespace) -> Json:
+    """From the loss of a front end and its supervisor to the end of a complete read on the standby's host."""
+    figures: Json = {"no_standby": [], "standby": [], "forwarded": []}
+    latencies_s: dict[str, list[float]] = {"lost_host": [], "kill": [], "pause": []}
+    primary: Session = client.cluster
+    with contextlib.ExitStack() as stack:
+        for _ in range(3):
+            figures["no_standby"].append(client.sample_reads(10, includes_open=True))
+            with contextlib.closing(Session()) as standby:
+                start_standby(standby, primary)
+                figures["standby"].append(client.sample_reads(10, includes_open=True))
+                own_mount, primary.mount = primary.mount, standby.mount
+                figures["forwarded"].append(client.sample_reads(10, includes_open=True))
+                primary.mount = own_mount
+                processes = find_front_end_processes(standby)
+                signal_processes(processes[:1], signal.SIGTERM)
+                wait_until(lambda ended=processes[0]: not is_process_alive(ended.pid), "the standby's exit")
+        for fault in list(latencies_s) * arguments.samples:
+            standby = stack.enter_context(contextlib.closing(Session()))
+            start_standby(standby, primary)
+            latencies_s[fault].append(_time_takeover(client, primary, standby, fault))
+            primary = standby
+    return figures | {fault: summarize_latencies(values) for fault, values in latencies_s.items()}

@@ -11,10 +11,17 @@ namespace {
 struct LineageRecord {
   uint32_t lineage_id = 0;
   uint64_t roster_id = 0;
-  uint64_t daemon_count = 0;  // No checkpoint has a NodeId from this one on.
+  uint64_t daemon_count = 0;    // No checkpoint has a NodeId from this one on.
+  uint64_t order_checksum = 0;  // Of those daemons.
 
-  TGFS_FIELDS(lineage_id, roster_id, daemon_count)
+  TGFS_FIELDS(lineage_id, roster_id, daemon_count, order_checksum)
 };
+
+uint64_t compute_order_checksum(std::span<const RosterEntry> entries) {
+  uint64_t checksum = 0;
+  for (const RosterEntry& entry : entries) checksum = 3 * checksum + compute_digest(entry.identity.name).low;
+  return checksum;
+}
 
 // What the nodes must keep for a handle.
 struct HandleRecord {
@@ -83,7 +90,8 @@ uint32_t GroupManager::resume_lineage(std::shared_ptr<StateJournal> journal) {
   const auto record = decode_value<LineageRecord>(journal_->load_records(JournalTable::kLineage)[""]);
   // Invariant: a NodeId of a checkpoint names the same daemon here. A lost or older roster reuses them.
   if (record && record->roster_id == roster.get_session_id() &&
-      record->daemon_count <= roster.get_entries().size()) {
+      record->daemon_count <= roster.get_entries().size() &&
+      record->order_checksum == compute_order_checksum(roster.get_entries().first(record->daemon_count))) {
     next_handle_ = coordinator_.continue_lineage(record->lineage_id);
     inherit_handles();
   } else {
@@ -114,9 +122,10 @@ void GroupManager::record_lineage() {
   const Roster& roster = coordinator_.get_roster();
   if (std::exchange(recorded_daemon_count_, roster.get_entries().size()) == roster.get_entries().size())
     return;
-  journal_->put_record(JournalTable::kLineage, "",
-                       encode_value(LineageRecord{coordinator_.get_session().lineage_id,
-                                                  roster.get_session_id(), recorded_daemon_count_}));
+  journal_->put_record(
+      JournalTable::kLineage, "",
+      encode_value(LineageRecord{coordinator_.get_session().lineage_id, roster.get_session_id(),
+                                 recorded_daemon_count_, compute_order_checksum(roster.get_entries())}));
 }
 
 std::string GroupManager::save_group(GroupHandle handle) {

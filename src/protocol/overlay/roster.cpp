@@ -69,7 +69,9 @@ Status Roster::restore_daemons(std::string_view saved) {
   reserve_daemons(latest.entries_.size());
   for (const RosterEntry& entry : latest.entries_) {
     if (entry.identity.incarnation == 0) {
-      if (entry.is_removed && entry.identity.name == kUnknownNodesName) continue;
+      // Among others, it keeps its NodeId, so that they keep theirs.
+      if (entry.is_removed && entry.identity.name == kUnknownNodesName && latest.entries_.size() == 1)
+        continue;
       expect_node(entry.identity.name);
       // An older session record must not bring it back.
       if (entry.is_removed) set_listed(ids_by_name_.at(entry.identity.name), false);

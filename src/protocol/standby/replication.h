@@ -34,8 +34,10 @@ struct StatusQuery {};
 struct PrimaryStatus {
   uint64_t epoch = 0;
   std::vector<std::string> witness_addresses;  // Of some of the primary's children.
+  // Of some daemons anywhere in the tree, which notice the loss later.
+  std::vector<std::string> reserve_addresses;
 
-  TGFS_FIELDS(epoch, witness_addresses)
+  TGFS_FIELDS(epoch, witness_addresses, reserve_addresses)
 };
 
 // The standby must exit: with `refusal` because the primary has another, and otherwise with the session.

@@ -11,6 +11,7 @@ constexpr Duration kTickInterval = std::chrono::seconds(1);
 // A join waits this long for the standby to have the new daemon.
 constexpr Duration kMaxMirrorWait = std::chrono::seconds(1);
 constexpr size_t kMaxWitnessCount = 7;
+constexpr size_t kMaxReserveCount = 16;
 constexpr const char* kStandbyKey = "standby";  // Its address, in JournalTable::kLineage.
 
 // A daemon on the primary's own host is lost with it, so it serves only if there is no other.
@@ -26,6 +27,16 @@ std::vector<std::string> choose_witnesses(const Route& route, const Roster& rost
   const size_t count = std::min(candidates.size(), kMaxWitnessCount);
   for (size_t index = 0; index < count; ++index)
     witnesses.push_back(candidates[index * candidates.size() / count]);
+  return witnesses;
+}
+
+std::vector<std::string> choose_reserve_witnesses(std::span<const RosterEntry> entries) {
+  std::vector<std::string> witnesses;
+  const size_t count = std::min(entries.size(), kMaxReserveCount);
+  for (size_t index = 0; index < count; ++index) {
+    const RosterEntry& entry = entries[index * entries.size() / count];
+    if (entry.has_joined() && !entry.has_failed()) witnesses.push_back(entry.identity.address);
+  }
   return witnesses;
 }
 
@@ -118,7 +129,8 @@ void Replicator::send_status() {
   std::vector<std::string> witnesses =
       choose_witnesses(coordinator_.get_route(), coordinator_.get_roster(), get_host(own_address_));
   has_witnesses_ |= has_sent_snapshot_ && !witnesses.empty();
-  send_change(replication::PrimaryStatus{coordinator_.get_session().epoch, std::move(witnesses)});
+  send_change(replication::PrimaryStatus{coordinator_.get_session().epoch, std::move(witnesses),
+                                         choose_reserve_witnesses(coordinator_.get_roster().get_entries())});
 }
 
 // It counts ticks, so that the primary's own pause closes no link.

@@ -76,7 +76,8 @@ void Standby::handle_frame(const replication::Frame& frame) {
 void Standby::handle_status(const replication::PrimaryStatus& status) {
   epoch_ = std::max(epoch_, status.epoch);
   // A primary that has just started does not know yet which of its children are up.
-  if (!status.witness_addresses.empty()) witnesses_.set_witnesses(status.witness_addresses);
+  if (!status.witness_addresses.empty())
+    witnesses_.set_witnesses(status.witness_addresses, status.reserve_addresses);
   if (!snapshot_) return;
   // Invariant: the roster and the journal are those of one primary at one time.
   Snapshot snapshot = std::exchange(snapshot_, std::nullopt).value();

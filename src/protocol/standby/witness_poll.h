@@ -10,8 +10,9 @@ class WitnessPoll {
  public:
   explicit WitnessPoll(Environment& environment) : environment_(environment) {}
 
-  // Ends the poll, if one is running.
-  void set_witnesses(const std::vector<std::string>& addresses);
+  // Ends the poll, if one is running. The reserve is asked only if no other witness answers.
+  void set_witnesses(const std::vector<std::string>& addresses,
+                     const std::vector<std::string>& reserve_addresses = {});
   // Starts or continues the poll. The caller repeats this at an interval far below a second.
   void send_queries();
   void end_poll();
@@ -25,11 +26,20 @@ class WitnessPoll {
  private:
   struct Witness {
     std::string address;
+    bool is_reserve = false;
     LinkId link = kNoLink;
-    TimePoint connect_time;
+    std::optional<TimePoint> connect_time;
     std::optional<TimePoint> report_time;
     bool has_lost_contact = false;
   };
+
+  struct Votes {
+    size_t witness_count = 0;
+    size_t report_count = 0;
+    size_t loss_count = 0;
+  };
+
+  Votes count_votes(bool is_reserve) const;
 
   Environment& environment_;
   std::vector<Witness> witnesses_;

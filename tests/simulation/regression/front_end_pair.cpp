@@ -67,7 +67,7 @@ std::unique_ptr<StateMachine> FrontEndPair::create_primary(Side& side, DaemonCon
       .epoch = ++side.epoch,
       .start_time_us = static_cast<uint64_t>((scheduler_.get_time().time_since_epoch() + clock_offset) / 1us),
       .fan_out = cluster_.get_options().fan_out,
-      .has_fixed_port = side.epoch > 1,
+      .has_fixed_port = true,
       .saved_roster = side.roster,
       .save_roster =
           [&side](const RosterUpdate& update) {

@@ -19,7 +19,7 @@ class StandbyRun {
     };
     for (HostIndex host = 1; host + late_node_count < cluster.get_host_count(); ++host)
       cluster.start_daemon(host);
-    scheduler.run_for(2s);
+    scheduler.run_for(3s);
   }
   ~StandbyRun() { scheduler.discard_events(); }
 
@@ -107,6 +107,19 @@ TEST(StandbyTest, GroupIsCompleteAgainWithinThreeSecondsOfALostHost) {
     EXPECT_TRUE(run.run_call(client, 1, &RoamingClient::write_group));
     EXPECT_LT(run.scheduler.get_time() - loss_time, 3s);
     EXPECT_EQ(run.scheduler.get_violation().value_or(""), "");
+  }
+}
+
+TEST(StandbyTest, StandbyTakesOverWhenEveryRelayIsLostWithThePrimary) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    StandbyRun run(seed, /*is_tracing=*/false);
+    RoamingClient& client = run.add_client();
+    ASSERT_TRUE(run.run_call(client, 0, &RoamingClient::open_group));
+    run.scheduler.run_for(1s);
+    run.pair.reboot_host(0, 1h);
+    for (HostIndex host = 1; host < run.cluster.get_node_host(0); ++host) run.cluster.crash_daemon(host);
+    ASSERT_TRUE(run.scheduler.run_until([&] { return run.pair.get_incumbent(1).is_serving(); }, 7s));
+    EXPECT_TRUE(run.run_call(client, 1, &RoamingClient::write_group));
   }
 }
 

@@ -29,6 +29,8 @@ class HostSystem:
 
     fault_kinds: Sequence[str] = ("kill", "pause", *CUT_DIRECTIONS)
     has_mount = False
+    front_end_options: Sequence[str] = ()
+    spare_hosts: Sequence[str] = ()  # They have no daemon and no faults.
 
     def __init__(self, stack: contextlib.ExitStack, has_real_processes: bool) -> None:
         self.has_real_processes = has_real_processes
@@ -37,7 +39,7 @@ class HostSystem:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="tgfs-test-")))
         self.session = stack.enter_context(contextlib.closing(Session(session_directory=directory)))
         self._network = stack.enter_context(
-            contextlib.closing(HostNetwork(TGFS_PROGRAM.parent, list(self.roles)))
+            contextlib.closing(HostNetwork(TGFS_PROGRAM.parent, [*self.roles, *self.spare_hosts]))
         )
         self.roles = {"login": "front_end"} | self.roles
         self._log_directory, self._key_file = directory / "logs", directory / "shared_key"
@@ -84,6 +86,7 @@ class HostSystem:
                 self.session.session_directory,
                 "--fan-out",
                 2,
+                *self.front_end_options,
             ]
         elif role == "relay" or self.has_real_processes:
             options += ["--name", host]

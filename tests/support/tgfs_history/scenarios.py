@@ -11,10 +11,11 @@ from tgfs_history.host_system import HostSystem
 from tgfs_history.local_system import PAIR_COUNT, LocalSystem
 from tgfs_history.options import RecorderOptions
 from tgfs_history.recorder import run_clients
+from tgfs_history.standby_system import StandbySystem
 from tgfs_history.stop_scenario import record_stop_scenario
 from tgfs_testing import Session, wait_until
 
-SCENARIOS = ("relays", "daemons", "front_ends", "network", "real_processes", "stop_states")
+SCENARIOS = ("relays", "daemons", "front_ends", "network", "real_processes", "standby", "stop_states")
 
 
 def _wait_until_complete(session: Session) -> None:
@@ -35,6 +36,8 @@ def record_scenario(scenario: str, options: RecorderOptions) -> None:
         system: LocalSystem | HostSystem
         if scenario in ("relays", "daemons", "front_ends"):
             system = LocalSystem(stack, options.seed, is_supervised=scenario == "front_ends")
+        elif scenario == "standby":
+            system = StandbySystem(stack)
         else:
             system = HostSystem(stack, has_real_processes=scenario == "real_processes")
         session = system.session
@@ -47,7 +50,7 @@ def record_scenario(scenario: str, options: RecorderOptions) -> None:
             pair_count=PAIR_COUNT if isinstance(system, LocalSystem) else 0,
         )
         roles = [role for role in ROLE_WEIGHTS if role in system.roles.values()]
-        if scenario in ("relays", "front_ends"):
+        if scenario in ("relays", "front_ends", "standby"):
             roles = [role for role in roles if role in ("relay", SUPERVISED_ROLE)]
         _wait_until_complete(session)
         with run_clients(options) as is_running:

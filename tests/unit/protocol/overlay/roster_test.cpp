@@ -40,6 +40,18 @@ TEST(RosterTest, OnlyAnUnconfirmedUpdateCanBeMissing) {
       << "an older copy has replaced the file while its front end ran";
 }
 
+TEST(RosterTest, RestoredDaemonsKeepTheirIdsBehindTheEntryOfUnknownNodes) {
+  Roster roster;
+  roster.set_awaiting_lost_daemons(true);
+  ASSERT_TRUE(roster.join_daemon({{.name = "cn1", .incarnation = 1}}));
+  roster.set_awaiting_lost_daemons(false);
+  roster.resolve_unknown_nodes();
+  Roster restored;
+  ASSERT_TRUE(restored.restore_daemons(roster.take_update().value().bytes));
+  EXPECT_EQ(restored.find_daemon("cn1"), roster.find_daemon("cn1"));
+  EXPECT_EQ(restored.format_names(restored.get_nodes()), "cn1");
+}
+
 TEST(RosterTest, RecordHasANodeBeforeItsAdmission) {
   Roster roster(/*id=*/1);
   roster.set_max_unrecorded_node_count(1);
