@@ -62,7 +62,9 @@ class Cluster:
             "CNI_DIRECTORY": os.environ.get("CNI_DIRECTORY", "/usr/lib/cni"),
         }
         with subprocess.Popen(
-            ["unshare", "--user", "sh", "-c", "echo; read -r _"], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+            ["unshare", "--user", "sh", "-c", "echo; read -r _"],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
         ) as holder:
             holder.stdout.readline()
             for name in ("uid_map", "gid_map"):
@@ -107,7 +109,9 @@ class Cluster:
         names = {pod["metadata"]["name"] for pod in pods if "nodeName" in pod["spec"]}
         query = ["get", "pods", "--field-selector=status.phase=Running", "-ojsonpath={..metadata.name}"]
         wait_until(
-            lambda: names <= set(self.run_command("kubectl", f"--namespace={namespace}", *query).stdout.split()),
+            lambda: (
+                names <= set(self.run_command("kubectl", f"--namespace={namespace}", *query).stdout.split())
+            ),
             "running pods",
             timeout_s=60 + 2 * len(pods),
             interval_s=0.5,

@@ -18,7 +18,8 @@ namespace {
 // The user can read the environment of each daemon, and root's may hold credentials.
 void replace_environment(const passwd& account) {
   constexpr std::array kKeptPrefixes = {
-      "PATH=", "TERM=", "TZ=", "LANG=", "LC_", "NO_COLOR=", "TGFS_", "SLURM_CONF="};
+      "PATH=", "TERM=",       "TZ=",       "LANG=",          "LC_", "NO_COLOR=",
+      "TGFS_", "SLURM_CONF=", "FLUX_URI=", "PBS_CONF_FILE=", "LSF_"};
   std::vector<std::string> variables = {fmt::format("HOME={}", account.pw_dir),
                                         fmt::format("USER={}", account.pw_name),
                                         fmt::format("LOGNAME={}", account.pw_name)};

@@ -62,6 +62,7 @@ Result<RemoteFrontEnd> start_requested_front_end(const AgentRequest& request, co
   const TimePoint deadline = Clock::now() + request.timeout;
   const Result<SessionDirectory> session = create_directory(tag, request.front_end->directory);
   if (!session) return forward_error(session);
+  continue_session_processes(tag);
   const auto lock = session->acquire_launch_lock(Duration::zero());
   if (!lock && lock.error().code == EBUSY) {
     return make_error(EBUSY, "{}; if the hosts share that directory, name another with --standby HOST:DIR",

@@ -29,13 +29,23 @@ def flux_network(module_network):
     for host in ["login", *HOSTS]:
         script = f"{broker} -Srundir={HOME_DIRECTORY} -Stbon.topo=kary:0 sleep infinity >flux.log 2>&1 &"
         network.run_command(WITH_FLUX[0], "sh", "-c", script, host=host)
-    wait_until(lambda: network.run_command(*WITH_FLUX, "flux", "run", "true", expected_status=None).returncode == 0)
+    wait_until(
+        lambda: network.run_command(*WITH_FLUX, "flux", "run", "true", expected_status=None).returncode == 0
+    )
     return network
 
 
 def submit_job(network):
     hosts = "host:" + ",".join(HOSTS[1:])
-    command = ["flux", "submit", "--wait-event=exec.shell.start", f"--requires={hosts}", "-N5", "sleep", "600"]
+    command = [
+        "flux",
+        "submit",
+        "--wait-event=exec.shell.start",
+        f"--requires={hosts}",
+        "-N5",
+        "sleep",
+        "600",
+    ]
     return network.run_command(*WITH_FLUX, *command).stdout.strip()
 
 

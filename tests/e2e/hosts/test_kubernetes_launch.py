@@ -125,7 +125,12 @@ PLAIN_CONTAINERS = [{"name": "proxy"}, {"name": "trainer"}]
     ("pod", "options"),
     [
         (make_pod("n1", containers=[{"name": "proxy"}, GPU_CONTAINER]), []),
-        (make_pod("n1", "Running", PLAIN_CONTAINERS, {"kubectl.kubernetes.io/default-container": "trainer"}), []),
+        (
+            make_pod(
+                "n1", "Running", PLAIN_CONTAINERS, {"kubectl.kubernetes.io/default-container": "trainer"}
+            ),
+            [],
+        ),
         (make_pod("n1", containers=PLAIN_CONTAINERS), ["--container", "trainer"]),
     ],
 )
@@ -138,7 +143,10 @@ def test_container_of_the_job_is_chosen(cluster, pod, options):
 @pytest.mark.parametrize(
     ("pods", "expected_message"),
     [
-        ([make_pod("n1", containers=PLAIN_CONTAINERS)], "containers proxy, trainer; name the job's with --container"),
+        (
+            [make_pod("n1", containers=PLAIN_CONTAINERS)],
+            "containers proxy, trainer; name the job's with --container",
+        ),
         ([make_pod("n1", phase="Succeeded")], "no running pod with the labels app=train"),
         ([], "no running pod with the labels app=train"),
     ],
@@ -169,7 +177,26 @@ def test_front_end_runs_in_the_first_usable_pod_and_sees_only_the_ranks(cluster)
         wait_until(lambda: network.run_command("ps", "-o", "state=", "-C", "rank").stdout == "S\nS\n")
         assert cluster.run_in_root("n1", "find tmp -name key") == ""
     finally:
-        network.run_command("kill", "-KILL", *network.run_command("pgrep", "-x", "rank").stdout.split(), as_root=True)
+        network.run_command(
+            "kill", "-KILL", *network.run_command("pgrep", "-x", "rank").stdout.split(), as_root=True
+        )
+
+
+def test_mount_reaches_the_front_end_in_a_pod(cluster):
+    cluster.set_pods(make_pod("n1"), make_pod("n01"))
+    cluster.network.get_path("mnt").mkdir()
+    cluster.start_session("--mount", f"{SHARED_DIRECTORY}/mnt")
+    command = ["cat", f"{SHARED_DIRECTORY}/mnt/nodes/@all:format=json/system/version"]
+    assert json.loads(cluster.network.run_command(*command, as_root=True).stdout)["status"] == "complete"
+    cluster.run_tgfs("down")
+    assert "fuse.tgfs" not in cluster.network.run_command("cat", "/proc/mounts").stdout
+
+
+def test_down_continues_a_paused_front_end_in_a_pod(cluster):
+    cluster.set_pods(make_pod("n1"), make_pod("n01"))
+    cluster.start_session()
+    cluster.run_in_root("n1", "kill -STOP $(pgrep -f -- '^[^ ]*tgfsd --role=front_end')")
+    cluster.run_tgfs("down")
 
 
 def test_down_finishes_after_the_deletion_of_the_pod_of_the_front_end(cluster):

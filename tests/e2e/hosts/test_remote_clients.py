@@ -82,7 +82,9 @@ def test_errors_name_their_cause(network):
         (ADDRESS, ["down"], "on its host"),
         (ADDRESS, ["up"], "on its host"),
     ]:
-        assert cause in network.run_command("tgfs", "--connect", address, *arguments, expected_status=1).stderr
+        assert (
+            cause in network.run_command("tgfs", "--connect", address, *arguments, expected_status=1).stderr
+        )
     result = network.run_command(
         "env", "TGFS_REMOTE_TGFS=/absent/tgfs", "tgfs", "--connect", ADDRESS, "ls", expected_status=1
     )
@@ -99,10 +101,14 @@ def test_login_output_and_a_dead_first_host_do_no_harm(network):
 def test_dropped_connections_lose_and_repeat_no_write(network, client):
     network.run_command("touch", "log", host=HOST)
     client.evaluate("(group := session.open('jobs/sim/@all/stack', timeout='60s'))")
-    client.evaluate("(lines := session.open('nodes/@sim0/files/home/log', os.O_RDWR|os.O_APPEND, timeout='60s'))")
+    client.evaluate(
+        "(lines := session.open('nodes/@sim0/files/home/log', os.O_RDWR|os.O_APPEND, timeout='60s'))"
+    )
     line_count = 0
     for _ in range(3):
-        client.send(f"all(lines.write(f'{{n}}\\n').is_complete for n in range({line_count}, {line_count + 200}))")
+        client.send(
+            f"all(lines.write(f'{{n}}\\n').is_complete for n in range({line_count}, {line_count + 200}))"
+        )
         signal_processes(network, "^ssh ", signal.SIGKILL)
         assert client.receive() is True
         line_count += 200

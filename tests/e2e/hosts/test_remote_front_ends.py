@@ -54,7 +54,9 @@ def test_standby_serves_its_host_and_ends_with_the_session(network):
 def test_down_on_the_host_of_the_standby_logs_in_to_a_node_that_does_not_confirm(network):
     network.run_command("tgfs", "up", "--hosts", "cn[5-6]", "--standby", "n1")
     network.run_command("kill", "-STOP", network.get_daemons()["cn5"]["pid"], host="cn5")
-    assert "no confirmation from cn5" in network.run_command("tgfs", "down", host="n1", expected_status=3).stderr
+    assert (
+        "no confirmation from cn5" in network.run_command("tgfs", "down", host="n1", expected_status=3).stderr
+    )
     wait_until(lambda: not network.list_tgfs_processes(), "the exit of every tgfs process")
 
 
@@ -62,7 +64,9 @@ def test_failed_standby_leaves_a_partial_session(network):
     directory = f"{SHARED_DIRECTORY}/shared_session"
     network.run_command("install", "-d", "-m", "700", "-o", USER_ID, directory, as_root=True)
     command = ["tgfs", "--session", directory]
-    errors = network.run_command(*command, "up", "--hosts", "cn5", "--standby", "n1", expected_status=3).stderr
+    errors = network.run_command(
+        *command, "up", "--hosts", "cn5", "--standby", "n1", expected_status=3
+    ).stderr
     assert "name another with --standby HOST:DIR" in errors
     assert "nodes_up: 1" in network.run_command(*command, "status").stdout
     network.run_command(*command, "down")

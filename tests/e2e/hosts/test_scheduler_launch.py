@@ -30,7 +30,9 @@ def write_query_mock(network, name, output):
 
 
 def format_pbs_job(state):
-    return f"Job Id: 7.head\n    job_state = {state}\n    exec_host = cn5/0*4+cn5/1*4+n01/0\n    queue = workq\n"
+    return (
+        f"Job Id: 7.head\n    job_state = {state}\n    exec_host = cn5/0*4+cn5/1*4+n01/0\n    queue = workq\n"
+    )
 
 
 def format_lsf_job(**record):
@@ -89,7 +91,9 @@ def test_end_of_the_job_lets_down_finish(network):
     network.run_command(WITH_MOCKS, "tgfs", "up", "--pbs-job", "7", "--ssh-command", login)
     network.run_command("kill", "-KILL", network.get_daemons()["cn5"]["pid"], host="cn5")
     network.write_file("job_ssh", "#!/bin/sh\necho Access denied\n", 0o755)
-    assert "state is kept for cn5" in network.run_command(WITH_MOCKS, "tgfs", "down", expected_status=3).stderr
+    assert (
+        "state is kept for cn5" in network.run_command(WITH_MOCKS, "tgfs", "down", expected_status=3).stderr
+    )
     network.write_file("job_state", "qstat: 7.head Job has finished, use -x or -H\n")
     network.run_command(WITH_MOCKS, "tgfs", "down", expected_status=3)
     assert not network.get_path("home/session/key").exists()

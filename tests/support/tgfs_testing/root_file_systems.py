@@ -48,7 +48,7 @@ def create_busybox_root(root: Path) -> None:
 def create_glibc_root(root: Path) -> None:
     """Create a root with `/bin/rank`, glibc, dash and a few of GNU's utilities, but no tar or gzip."""
     _create_skeleton(root)
-    names = "sh cat chmod head id ls mkdir mv rm rmdir sleep uname wc".split()
+    names = ["sh", "cat", "chmod", "head", "id", "ls", "mkdir", "mv", "rm", "rmdir", "sleep", "uname", "wc"]
     programs = [str(shutil.which(name)) for name in names]
     for program in programs:
         shutil.copy(program, root / "bin")
