@@ -1,4 +1,4 @@
-"""`tgfs up --kubernetes` against a real API server, kubelet and containerd. `make test-kubernetes` runs these."""
+"""`tgfs up --kubernetes` against a real API server, kubelet and containerd (`make test-kubernetes`)."""
 
 import json
 import tempfile

@@ -199,10 +199,12 @@ class LoginLauncher {
       if (!pending_hosts_.contains(connection.host))
         return make_error(EALREADY, "another agent has reported");
       return send_request(connection, parse_greeting_key(line));
-    } else if (const auto response = copy_ ? copy_->build_response(line) : std::nullopt) {
+    }
+    if (const auto response = copy_ ? copy_->build_response(line) : std::nullopt) {
       connection.has_greeting = true;
       return response->map([&](const Bytes& input) { connection.process->send_input(input); });
-    } else if (const std::optional<HostReport> report = parse_report(line)) {
+    }
+    if (const std::optional<HostReport> report = parse_report(line)) {
       if (report->host == connection.host) connection.is_working = false;
       connection.is_released = is_held();
       connection.process->set_persistent(is_held());

@@ -1,4 +1,4 @@
-"""Launch through a real Flux instance. Neither Debian 12 nor CI has Flux: set TGFS_FLUX_PREFIX to its installation."""
+"""Launch through a real Flux instance. Debian 12 has none, so TGFS_FLUX_PREFIX names its installation."""
 
 import os
 

@@ -1,4 +1,4 @@
-"""Launch through a mock of kubectl, on pods that are minimal root file systems. tests/kubernetes has a real cluster."""
+"""Launch through a mock of kubectl, on pods that are minimal root file systems."""
 
 import json
 
@@ -49,7 +49,8 @@ class MockCluster:
         # As with readOnlyRootFilesystem, and with the noexec of a container's /dev/shm.
         self.run_in_root(
             "n001",
-            "umount dev && mknod -m 666 dev/null c 1 3 && mkdir dev/shm scratch && mount -t tmpfs -o ro none tmp"
+            "umount dev && mknod -m 666 dev/null c 1 3 && mkdir dev/shm scratch"
+            " && mount -t tmpfs -o ro none tmp"
             " && mount -t tmpfs -o noexec none dev/shm && mount -t tmpfs none scratch",
         )
 
@@ -189,7 +190,7 @@ def test_mount_reaches_the_front_end_in_a_pod(cluster):
     command = ["cat", f"{SHARED_DIRECTORY}/mnt/nodes/@all:format=json/system/version"]
     assert json.loads(cluster.network.run_command(*command, as_root=True).stdout)["status"] == "complete"
     cluster.run_tgfs("down")
-    assert "fuse.tgfs" not in cluster.network.run_command("cat", "/proc/mounts").stdout
+    assert f"{SHARED_DIRECTORY}/mnt" not in cluster.network.run_command("cat", "/proc/mounts").stdout
 
 
 def test_down_continues_a_paused_front_end_in_a_pod(cluster):
