@@ -20,7 +20,13 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="a second user needs r
 
 SLEEPER = [sys.executable, "-c", "import time; secret = 42; print(flush=True); time.sleep(600)"]
 FILES_BY_PERMISSION = {
-    "variables": ["variables", "registers", "globals/secret", "threads/0/variables", "threads/@all/registers"],
+    "variables": [
+        "variables",
+        "registers",
+        "globals/secret",
+        "threads/0/variables",
+        "threads/@all/registers",
+    ],
     "environment": ["environment", "cmdline", "descriptors"],
     "memory": ["core"],
     "control": ["ctl"],
@@ -46,7 +52,9 @@ class Guest:
 
     def run(self, *arguments, option=None):
         command = [*AS_NOBODY, "tgfs", option or f"--connect={self.credential}", *arguments]
-        return subprocess.run(command, env=self._environment, cwd="/", capture_output=True, text=True, timeout=60)
+        return subprocess.run(
+            command, env=self._environment, cwd="/", capture_output=True, text=True, timeout=60
+        )
 
     def start_client(self):
         command = [*AS_NOBODY, sys.executable, self._directory / "python/client.py", self.credential]
@@ -89,7 +97,10 @@ def test_guest_sees_one_job_as_its_owner_does(cluster, guest):
     assert guest.run("ls").stdout.split() == ["jobs", "nodes"]
     for directory in ("jobs", "nodes/@all/jobs", "nodes/sim0/jobs"):
         assert guest.run("ls", directory).stdout == "sim2\n"
-    for arguments in (["top", "sim2", "--iterations=1"], ["read", "jobs/sim2/@all:where=rank<3:filter=count/stack"]):
+    for arguments in (
+        ["top", "sim2", "--iterations=1"],
+        ["read", "jobs/sim2/@all:where=rank<3:filter=count/stack"],
+    ):
         assert guest.run(*arguments).returncode == 0, guest.run(*arguments).stderr
 
 
@@ -110,7 +121,11 @@ def test_everything_else_is_refused(cluster, guest):
     ]:
         for method in ("read_bytes", "stat", "list_directory"):
             assert client.evaluate(f"session.{method}({path!r})") == "EACCES", (method, path)
-    for path in ("jobs/sim/../sim2/0/stack", "nodes/sim0/files/logs/@..%2Fkeys/file", "jobs/sim/@0%2F..%2Fx/stack"):
+    for path in (
+        "jobs/sim/../sim2/0/stack",
+        "nodes/sim0/files/logs/@..%2Fkeys/file",
+        "jobs/sim/@0%2F..%2Fx/stack",
+    ):
         assert client.evaluate(f"session.read_bytes({path!r})") in ("EINVAL", "ENOENT"), path
     for expression in [
         "session.write('jobs/sim/@all/ctl', 'stop')",

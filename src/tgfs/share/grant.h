@@ -41,7 +41,7 @@ class Grant {
 
   void add_process_rules(const std::vector<std::string>& directory, const std::set<std::string>& permissions);
   // `needs_file` is false if the path may also be a directory above a rule's files.
-  Status check_path(std::string_view path, bool needs_file, bool is_write) const;
+  Status check_path(std::string_view text, bool needs_file, bool is_write) const;
 
   std::string job_;
   std::vector<Rule> rules_;

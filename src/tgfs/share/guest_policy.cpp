@@ -72,27 +72,7 @@ class GuestPolicy final : public remote::RequestPolicy {
   uint64_t get_max_request_bytes() const override { return kMaxRequestBytes; }
 
   Result<protocol::Request> admit_request(protocol::CallId id, const protocol::Request& request) override {
-    const auto admit = [this, id]<typename Message>(Message message) -> Result<protocol::Request> {
-      // A call without a response would escape the limit.
-      constexpr bool kHasReply = requires { typename Message::Reply; };
-      if (kHasReply == (id == protocol::kNoCall) || id == protocol::kBarrierCall || calls_.contains(id))
-        return make_error(EINVAL, "the call ID {} is not valid for this request", id);
-      const bool is_first_request = !std::exchange(has_request_, true);
-      if (kHasReply && state_->call_count >= kMaxGuestCallCount && !is_first_request)
-        return make_error(EBUSY, "a credential has at most {} pending calls", kMaxGuestCallCount);
-      PendingCall call;
-      if constexpr (requires { message.file; }) {
-        if (!files_.contains(message.file)) return make_error(ESTALE, "the file is not open; open it again");
-        call.file = message.file;
-      }
-      if (const Status status = check_request(message, call); !status) return forward_error(status);
-      if (kHasReply) {
-        calls_[id] = std::move(call);
-        ++state_->call_count;
-      }
-      return message;
-    };
-    return std::visit(admit, request);
+    return std::visit([this, id](const auto& message) { return this->admit_message(id, message); }, request);
   }
 
   Result<std::string> filter_response(protocol::CallId id, std::string body) override {
@@ -103,6 +83,28 @@ class GuestPolicy final : public remote::RequestPolicy {
   }
 
  private:
+  template <typename Message>
+  Result<protocol::Request> admit_message(protocol::CallId id, Message message) {
+    // A call without a response would escape the limit.
+    constexpr bool kHasReply = requires { typename Message::Reply; };
+    if (kHasReply == (id == protocol::kNoCall) || id == protocol::kBarrierCall || calls_.contains(id))
+      return make_error(EINVAL, "the call ID {} is not valid for this request", id);
+    const bool is_first_request = !std::exchange(has_request_, true);
+    if (kHasReply && state_->call_count >= kMaxGuestCallCount && !is_first_request)
+      return make_error(EBUSY, "a credential has at most {} pending calls", kMaxGuestCallCount);
+    PendingCall call;
+    if constexpr (requires { message.file; }) {
+      if (!files_.contains(message.file)) return make_error(ESTALE, "the file is not open; open it again");
+      call.file = message.file;
+    }
+    if (const Status status = check_request(message, call); !status) return forward_error(status);
+    if (kHasReply) {
+      calls_[id] = std::move(call);
+      ++state_->call_count;
+    }
+    return message;
+  }
+
   // Each overload may change the request.
   template <typename Message>
   Status check_request(Message& /*request*/, PendingCall& /*call*/) {

@@ -70,7 +70,7 @@ std::string summarize_profile(const Json& profile, uint64_t rank_count) {
   const std::string min_wait = get_percent(stragglers.at("wait_share"));
   const std::string median_wait = get_percent(stragglers.at("median_wait_share"));
   if (stragglers.at("tested_count") < 2) return "No rank is named: that needs the samples of at least two.";
-  if (cpu_waiters.at("members") != "") {
+  if (!cpu_waiters.value("members", "").empty()) {
     return fmt::format(
         "No rank has provably more work than the others. The wait for a CPU takes up to {} of the time of "
         "{}, and "
@@ -78,7 +78,7 @@ std::string summarize_profile(const Json& profile, uint64_t rank_count) {
         get_percent(cpu_waiters.at("share")), describe_ranks(cpu_waiters),
         get_percent(cpu_waiters.at("median_share")));
   }
-  if (stragglers.at("members") == "") {
+  if (stragglers.value("members", "").empty()) {
     return fmt::format(
         "No rank stands out beyond the variation over time: the median rank spends {} of its time in "
         "communication, and none less than {}.",

@@ -17,7 +17,9 @@ from tgfs_testing.processes import run_in_pid_namespace, run_target
 def profile_until_named(session, *options):
     """Return the first report that names a rank. On shared cores, a short profile can lack the evidence."""
     for duration in ("4s", "12s", "36s"):
-        report = session.run_json("profile", "--duration", duration, "--format=json", "--timeout=60s", *options)
+        report = session.run_json(
+            "profile", "--duration", duration, "--format=json", "--timeout=60s", *options
+        )
         if report["result"]["stragglers"]["members"]:
             break
     return report
