@@ -46,7 +46,7 @@ Result<Bytes> File::read_shared() {
   return read_all().map([this](std::string_view /*text*/) { return file_->content.get_bytes(); });
 }
 
-Result<JobSurvey> File::get_survey() { return query_file(*file_, client_protocol::SurveyRequest{}); }
+Result<JobSurvey> File::get_survey() { return file_->remote->get_survey(); }
 
 Result<std::string> File::find_nodes(std::string_view members) {
   return query_file(*file_, client_protocol::FormatNodesRequest{.members = members});

@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 #include <sys/socket.h>
 
+#include "runtime/session/session_directory.h"
 #include "runtime/session_connector/session_connector.h"
 
 namespace tgfs {
@@ -15,9 +16,11 @@ Result<std::shared_ptr<Connection>> Connection::open(const std::string& session_
   if (!socket) return forward_error(socket);
   FileDescriptor wakeup(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
   if (!wakeup) return make_system_error("eventfd");
-  return std::make_shared<Connection>(std::move(*socket),
-                                      should_reconnect ? *connect : client_protocol::Channel::Connector(),
-                                      std::move(wakeup));
+  auto connection = std::make_shared<Connection>(
+      std::move(*socket), should_reconnect ? *connect : client_protocol::Channel::Connector(),
+      std::move(wakeup));
+  if (is_remote_session(resolve_session_path(session_directory))) connection->channel_.mark_as_remote();
+  return connection;
 }
 
 Connection::Connection(FileDescriptor socket, client_protocol::Channel::Connector reconnect,

@@ -64,7 +64,8 @@ Status run_mount(const DaemonOptions& options, Startup& startup) {
   const auto mount = create_fuse_mount(*loop, std::move(*socket), *connect,
                                        {.mount_point = options.mount_point,
                                         .has_small_results = options.is_local_session,
-                                        .ends_with_session = startup.is_detached()});
+                                        .ends_with_session = startup.is_detached(),
+                                        .is_remote = !session});
   if (!mount) return forward_error(mount);
   if (!options.log_file.empty() || session)
     std::ignore =

@@ -142,6 +142,22 @@ def test_everything_else_is_refused(cluster, guest):
     assert "stopped" not in cluster.run("read", "jobs/sim/@all:field=state/status").stdout
 
 
+@pytest.mark.usefixtures("require_fuse")
+def test_mount_has_the_same_rights_and_ends_with_the_credential(cluster, guest):
+    guest.get_credential(cluster, "sim", "--export", "logs", "--allow", "control")
+    cluster.run("--connect", guest.credential, "mount", cluster.mount)
+    assert os.listdir(cluster.mount / "jobs") == ["sim"]
+    assert [path.read_text() for path in cluster.mount.glob("nodes/sim0/files/*/*")] == ["logs\n"]
+    (cluster.mount / "jobs/sim/@all/ctl").write_text("stop\n")
+    for path in ("jobs/sim2/@all/ctl", "nodes/sim0/files/logs/file", "nodes/sim0/files/logs/new"):
+        with pytest.raises(PermissionError):
+            (cluster.mount / path).write_text("stop\n")
+    with pytest.raises(PermissionError):
+        (cluster.mount / "nodes/sim0/files/logs/file").unlink()
+    cluster.run("share", "--revoke", "all")
+    wait_until(lambda: str(cluster.mount) not in Path("/proc/mounts").read_text(), "the end of the mount")
+
+
 @run_in_pid_namespace
 def test_each_permission_adds_only_its_files_of_a_real_job(session, guest):
     session.start(mount=False)

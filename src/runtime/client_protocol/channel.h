@@ -76,6 +76,9 @@ class Channel {
 
   // Fails each pending call with `cause`, and later ones with ENOTCONN. The descriptor stays open.
   void close(const Error& cause);
+  // The stream leads to another host, so round trips are slow.
+  void mark_as_remote() { is_remote_ = true; }
+  bool is_remote() const { return is_remote_; }
   bool is_closed() const { return close_cause_.has_value(); }
 
  private:
@@ -123,6 +126,7 @@ class Channel {
   FileDescriptor stream_;
   Connector reconnect_;
   bool is_mount_;
+  bool is_remote_ = false;
   std::optional<uint32_t> lineage_id_;
   uint64_t term_ = 0;
   std::optional<Error> close_cause_;

@@ -92,14 +92,16 @@ struct OpenRequest {
   std::string_view path;
   int flags = 0;
   std::optional<MountCaller> caller;
-  TGFS_FIELDS(new_file, path, flags, caller)
+  uint64_t client_id = 0;  // Of a caller on another host. Otherwise 0, and its PID gives the ClientId.
+  TGFS_FIELDS(new_file, path, flags, caller, client_id)
 
   struct Reply {
     FileTraits traits;
     uint64_t client_id = 0;      // See ClientId.
     std::string checkpoint;      // See OpenFile::save_checkpoint.
     std::string unknown_report;  // Of a write that gets no response. Empty if the file has no reports.
-    TGFS_FIELDS(traits, client_id, checkpoint, unknown_report)
+    JobSurvey survey;            // With a flag of job_survey.h.
+    TGFS_FIELDS(traits, client_id, checkpoint, unknown_report, survey)
   };
 };
 
@@ -286,13 +288,6 @@ struct GuessJobsRequest {
   using Reply = ListRequest::Reply;
 };
 
-struct SurveyRequest {
-  FileId file = 0;
-  TGFS_FIELDS(file)
-
-  using Reply = JobSurvey;
-};
-
 struct FormatNodesRequest {
   FileId file = 0;
   std::string_view members;
@@ -307,7 +302,7 @@ using Request =
                  EarliestTimeRequest, MakeDirectoryRequest, RemoveDirectoryRequest, TemporaryGroupRequest,
                  ClaimGroupRequest, ShareConnectionRequest, ReleaseSlotRequest, BarrierRequest,
                  TopologyRequest, CountersRequest, RemoveDaemonsRequest, ShutDownRequest, GuessJobsRequest,
-                 SurveyRequest, FormatNodesRequest>;
+                 FormatNodesRequest>;
 
 // The body of a response.
 template <typename Reply>

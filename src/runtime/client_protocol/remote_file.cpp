@@ -4,8 +4,17 @@
 
 #include <algorithm>
 
+#include "runtime/client_protocol/unix_socket.h"
+
 namespace tgfs::client_protocol {
 namespace {
+
+constexpr uint64_t kWindowBytes = kSlotBytes;
+
+// Distinguishes the process sessions of all hosts, and those from the front end's own.
+uint64_t make_remote_client_id(pid_t pid) {
+  return (std::hash<std::string>()(get_clock_id()) | 1) << 32 | std::max(::getsid(pid), 0);
+}
 
 bool is_select_path(std::string_view path) {
   return path.substr(path.starts_with('/') ? 1 : 0).starts_with("groups/") && path.ends_with("/select");
@@ -35,7 +44,8 @@ void RemoteFile::open(Channel& channel, std::string_view path, int flags,
   // As GroupOptions::add_lookup_duration.
   const Duration timeout =
       file->timeout_ - std::min(caller ? caller->lookup_duration : Duration(), file->timeout_ * 2 / 3);
-  channel.start_call(OpenRequest{file->id_, path, flags, caller}, {timeout},
+  const uint64_t client_id = channel.is_remote() ? make_remote_client_id(caller ? caller->pid : 0) : 0;
+  channel.start_call(OpenRequest{file->id_, path, flags, caller, client_id}, {timeout},
                      [file, deadline = Clock::now() + timeout,
                       on_done = std::move(on_done)](Result<OpenRequest::Reply> reply) {
                        if (!reply) return on_done(forward_error(reply));
@@ -55,7 +65,30 @@ std::optional<Request> RemoteFile::make_restore_request() const {
                         traits_.state, has_read_};
 }
 
+std::optional<size_t> RemoteFile::read_window(uint64_t offset, uint64_t size,
+                                              const PayloadAllocator& allocate) const {
+  if (!window_ || offset < window_->offset) return std::nullopt;
+  const std::string_view bytes = window_->bytes.view;
+  const std::string_view part =
+      bytes.substr(std::min<uint64_t>(offset - window_->offset, bytes.size()), size);
+  if (part.size() < size && bytes.size() == kWindowBytes) return std::nullopt;
+  std::ranges::copy(part, allocate(part.size()).begin());
+  return part.size();
+}
+
 void RemoteFile::read(uint64_t offset, uint64_t size, PayloadAllocator allocate, Completion<size_t> on_done) {
+  const bool uses_window = channel_.is_remote() && size > 0 && size < kWindowBytes && !events_ &&
+                           !traits_.is_single_real_file && (flags_ & O_ACCMODE) == O_RDONLY;
+  if (const auto part_size = uses_window && offset != 0 ? read_window(offset, size, allocate) : std::nullopt)
+    return on_done(*part_size);
+  window_.reset();
+  if (uses_window) {
+    return read_shared(offset, kWindowBytes, [=, this](const Result<Bytes>& bytes) {
+      if (!bytes) return on_done(forward_error(bytes));
+      window_ = {offset, *bytes};
+      on_done(read_window(offset, size, allocate).value_or(0));
+    });
+  }
   const auto received_size = std::make_shared<size_t>(0);
   const auto record_size = [received_size, allocate = std::move(allocate)](size_t payload_size) {
     return allocate(*received_size = payload_size);

@@ -24,7 +24,7 @@ class RemoteFile : public std::enable_shared_from_this<RemoteFile> {
 
   // Returns the number of bytes, which is 0 only at the end. `allocate` runs again if the call is repeated.
   void read(uint64_t offset, uint64_t size, PayloadAllocator allocate, Completion<size_t> on_done);
-  // The same, into memory that the front end may share, and so only over a Unix socket.
+  // The same, into memory that a front end on this host may share.
   void read_shared(uint64_t offset, uint64_t size, Completion<Bytes> on_done);
   // Returns ChangeRequest::Reply::size. A change is never repeated.
   void apply_change(ChangeRequest request, Completion<uint64_t> on_done);
@@ -42,6 +42,7 @@ class RemoteFile : public std::enable_shared_from_this<RemoteFile> {
   bool needs_finish() const;
 
   const FileTraits& get_traits() const { return traits_; }
+  const JobSurvey& get_survey() const { return opened_->survey; }
   // Null unless the file is a stream.
   const std::shared_ptr<EventReader>& get_event_reader() const { return events_; }
   // False if the latest read or write gave a partial result or report.
@@ -57,6 +58,14 @@ class RemoteFile : public std::enable_shared_from_this<RemoteFile> {
   void rewind_report() { report_cursor_ = report_cursor_ ? std::optional<size_t>(0) : std::nullopt; }
 
  private:
+  // A part of a generated content, which a small read from a remote session has fetched.
+  struct Window {
+    uint64_t offset = 0;
+    Bytes bytes;
+  };
+
+  // Returns nothing unless the window decides the result.
+  std::optional<size_t> read_window(uint64_t offset, uint64_t size, const PayloadAllocator& allocate) const;
   std::optional<Request> make_restore_request() const;
   void start_read(const ReadRequest& request, CallOptions options, Completion<void> on_done);
   std::string_view read_report(uint64_t offset, uint64_t size);
@@ -74,6 +83,7 @@ class RemoteFile : public std::enable_shared_from_this<RemoteFile> {
   FileTraits traits_;
   std::optional<OpenRequest::Reply> opened_;
   std::shared_ptr<EventReader> events_;
+  std::optional<Window> window_;
   uint64_t last_report_number_ = 0;
   bool is_closed_ = false;
   bool has_read_ = false;

@@ -107,8 +107,10 @@ Grant::Grant(std::string job, const std::set<std::string>& permissions, const st
   }
   // `tgfs watch` reads it to see which nodes respond.
   rules_.push_back({.pattern = {"nodes", "*", "system", "version"}, .is_granted = true});
-  for (const std::string& name : exports)
-    rules_.push_back({.pattern = {"nodes", "*", "files", name, "**"}, .is_granted = true});
+  for (const std::string& name : exports) {
+    for (const char* tree : {"files", "links"})  // The mount looks paths up in the second.
+      rules_.push_back({.pattern = {"nodes", "*", tree, name, "**"}, .is_granted = true});
+  }
 }
 
 void Grant::add_process_rules(const std::vector<std::string>& directory,

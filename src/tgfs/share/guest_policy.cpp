@@ -138,11 +138,6 @@ class GuestPolicy final : public remote::RequestPolicy {
     return {};
   }
 
-  Status check_request(protocol::SurveyRequest& /*request*/, PendingCall& call) {
-    call.filter = make_reply_filter<JobSurvey>([this](JobSurvey& survey) { filter_survey(survey); });
-    return {};
-  }
-
   Status check_request(protocol::OpenRequest& request, PendingCall& call) {
     if ((request.flags & ~kAllowedOpenFlags) != 0)
       return make_error(EACCES, "a credential does not allow the open flags {:#x}",
@@ -153,6 +148,7 @@ class GuestPolicy final : public remote::RequestPolicy {
     const protocol::FileId id = request.new_file;
     if (Status status = add_file(id, {std::move(*path), request.flags, is_write}); !status) return status;
     request.path = files_.at(id).path;
+    request.client_id = 0;  // The credential has one turn in the queues.
     // Only a client with few files may use the memory that is kept for `ctl`.
     request.caller = request.caller.value_or(protocol::MountCaller{});
     request.caller->open_file_count = kMaxGuestFileCount;
@@ -219,12 +215,9 @@ class GuestPolicy final : public remote::RequestPolicy {
         found->second.opened = {reply.traits, reply.client_id, std::move(reply.checkpoint)};
       }
       reply.checkpoint = ticket;
+      std::erase_if(reply.survey.job_names,
+                    [this](const std::string& name) { return name != state_->grant.get_job(); });
     })(body);
-  }
-
-  void filter_survey(JobSurvey& survey) const {
-    std::erase_if(survey.job_names,
-                  [this](const std::string& name) { return name != state_->grant.get_job(); });
   }
 
   std::shared_ptr<SharedState> state_;

@@ -56,13 +56,14 @@ bool is_fuse_mount_point(const std::filesystem::path& directory) {
 class SessionMount final : public FuseMount {
  public:
   SessionMount(EventLoop& loop, FileDescriptor stream, client_protocol::Channel::Connector reconnect,
-               bool ends_with_session)
+               const MountOptions& options)
       : loop_(loop),
-        ends_with_session_(ends_with_session),
+        ends_with_session_(options.ends_with_session),
         channel_(std::move(stream), std::move(reconnect), /*is_mount=*/true),
         channel_timer_(loop.create_timer([this] { advance_channel(); })),
         state_(
             std::make_shared<fuse::MountState>(loop, fuse::RemoteNamespace(channel_, get_process_budget()))) {
+    if (options.is_remote) channel_.mark_as_remote();
     channel_.set_observers([this] { channel_watch_.reset(); }, [this] { watch_channel(); });
     channel_.set_barrier_handler([this] { process_requests(kMaxRequestsPerBarrier); });
     watch_channel();
@@ -167,8 +168,7 @@ Result<std::unique_ptr<FuseMount>> create_fuse_mount(EventLoop& loop, FileDescri
     return make_error(EBUSY, "cannot mount on {}: another session or FUSE file system is mounted there",
                       mount_point);
   }
-  auto mount = std::make_unique<SessionMount>(loop, std::move(stream), std::move(reconnect),
-                                              options.ends_with_session);
+  auto mount = std::make_unique<SessionMount>(loop, std::move(stream), std::move(reconnect), options);
   if (const Status status =
           mount->mount(directory, options.has_small_results ? kSmallReadBytes : kMaxTransferBytes);
       !status)

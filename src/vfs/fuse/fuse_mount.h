@@ -19,6 +19,7 @@ struct MountOptions {
   std::string mount_point;         // An existing directory.
   bool has_small_results = false;  // Makes those faster, and large ones slower.
   bool ends_with_session = false;  // False makes calls fail with ENOTCONN from then on.
+  bool is_remote = false;          // See Channel::mark_as_remote.
 };
 
 // Replaces a dead mount. An error names the remedy if FUSE is unavailable. `loop` outlives the mount, which

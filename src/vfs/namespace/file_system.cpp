@@ -173,7 +173,8 @@ void FileSystem::open_file(std::string_view path, int flags, Callback<OpenFilePo
                            const OpenCaller& caller) {
   if (auto* list = find_wait_list(path))
     return list->push_back([=, this, text = std::string(path)] { open_file(text, flags, on_done, caller); });
-  const ClientId client_id = caller.pid > 0 ? std::max(getsid(caller.pid), 0) : 0;
+  const ClientId client_id =
+      caller.client_id != 0 || caller.pid <= 0 ? caller.client_id : std::max(getsid(caller.pid), 0);
   on_done = [client_id, excerpt = std::string(path.substr(0, kMaxLoggedPathBytes)),
              report = std::move(on_done)](Result<OpenFilePointer> file) {
     if (!file && file.error().code != ENOENT)

@@ -22,6 +22,7 @@ struct OpenCaller {
   pid_t pid = 0;               // 0 if unknown.
   size_t open_file_count = 0;
   bool will_apply_open_flags = false;  // It calls OpenFile::apply_open_flags within the open's timeout.
+  ClientId client_id = 0;              // Unless it is 0, it replaces that of `pid`.
 };
 
 // What a client has kept of an open file. See OpenFile::save_checkpoint.

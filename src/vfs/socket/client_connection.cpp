@@ -32,6 +32,12 @@ void set_write_tag(const OpenFile& file, const WriteTag& tag) {
     group->get_service().set_write_tag(group->get_handle(), tag);
 }
 
+JobSurvey get_survey(const OpenFile& file, int flags) {
+  const ScopedGroup* group =
+      (flags & (kSurveyJobsFlag | kSurveyStatesFlag)) != 0 ? file.find_group() : nullptr;
+  return group != nullptr ? group->get_service().get_survey(group->get_handle()) : JobSurvey();
+}
+
 std::string render_unknown_report(const OpenFile& file) {
   const ScopedGroup* group = file.find_group();
   if (group == nullptr) return {};
@@ -247,6 +253,7 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::Op
     caller = {program->lookup_duration, program->pid, program->open_file_count,
               program->will_apply_open_flags};
   if (is_remote_) caller.pid = client_pid_;
+  caller.client_id = request.client_id;
   caller.lookup_duration += call.get_wait_duration();
   add_file(request.new_file, request.path, flags);
   const auto reply = [this, call, flags, is_writable, id = request.new_file](const OpenFilePointer& file) {
@@ -257,9 +264,9 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::Op
     // For such a file, this has no effect on the nodes, and saves the mount a round trip.
     if (is_mount_ && (!is_writable || file->has_repeatable_writes()))
       file->apply_open_flags({flags}, [](const Status& /*status*/) {});
-    send_reply(call, protocol::OpenRequest::Reply{describe_file(*file, flags), file->get_client_id(),
-                                                  file->save_checkpoint(),
-                                                  is_writable ? render_unknown_report(*file) : ""});
+    send_reply(call, protocol::OpenRequest::Reply{
+                         describe_file(*file, flags), file->get_client_id(), file->save_checkpoint(),
+                         is_writable ? render_unknown_report(*file) : "", get_survey(*file, flags)});
   };
   extend_waiting_call(call, request.path);
   context_.file_system.open_file(request.path, flags, make_callback<OpenFilePointer>(call, reply), caller);
@@ -415,12 +422,6 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::Gu
   context_.file_system.guess_jobs(make_callback<Listing>(call, [this, call](Listing listing) {
     send_reply(call, protocol::ListRequest::Reply{std::move(listing)});
   }));
-}
-
-void ClientConnection::handle_request(const ClientCall& call, const protocol::SurveyRequest& /*request*/,
-                                      const OpenFilePointer& file) {
-  const ScopedGroup* group = file->find_group();
-  send_reply(call, group != nullptr ? group->get_service().get_survey(group->get_handle()) : JobSurvey());
 }
 
 void ClientConnection::handle_request(const ClientCall& call, const protocol::FormatNodesRequest& request,

@@ -88,8 +88,6 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
                       const OpenFilePointer& file);
   void handle_request(const ClientCall& call, const client_protocol::EarliestTimeRequest& request,
                       const OpenFilePointer& file);
-  void handle_request(const ClientCall& call, const client_protocol::SurveyRequest& request,
-                      const OpenFilePointer& file);
   void handle_request(const ClientCall& call, const client_protocol::FormatNodesRequest& request,
                       const OpenFilePointer& file);
 

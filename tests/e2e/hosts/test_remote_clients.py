@@ -72,6 +72,23 @@ def test_large_file_arrives_whole_in_both_directions(network):
     network.run_command("sh", "-ec", script)
 
 
+def test_latest_report_is_that_of_the_callers_process_session(network):
+    command = f"tgfs --connect {ADDRESS}"
+    script = f"""
+        {command} write jobs/sim/@1/ctl stop >own_report
+        setsid {command} write jobs/sim/@2-3/ctl stop >/dev/null
+        {command} read results/last | cmp - own_report"""
+    network.run_command("setsid", "--wait", "sh", "-ec", script)
+
+
+def test_small_reads_continue_one_result(network, client):
+    client.evaluate("(file := session.open_file('jobs/sim/@all:filter=concat/stack', os.O_RDONLY))")
+    size = client.evaluate("len(file.read_bytes())")
+    text = client.evaluate(f"b''.join(file.read_range(offset, 100) for offset in range(0, {size + 300}, 100)).decode()")
+    path = "jobs/sim/@all:filter=concat/stack"
+    assert text == network.run_command("tgfs", "read", SESSION_OPTION, path, host=HOST).stdout
+
+
 def test_errors_name_their_cause(network):
     for address, arguments, cause in [
         (f"ssh://{HOST}/~/absent", ["stacks"], "no session is running in"),
