@@ -95,9 +95,9 @@ std::shared_ptr<FirstRead> FirstReads::begin_read(const Path& path, OpenMode mod
     return nullptr;
   }
   const TimePoint node_deadline = coordinator_.compute_deadlines(options.timeout).node;
-  const Duration budget = node_deadline - coordinator_.get_time();
+  const Duration time_limit = node_deadline - coordinator_.get_time();
   auto read = std::make_shared<FirstRead>(
-      FirstRead{.request = {coordinator_.begin_operation(), budget, options.range, options.filter},
+      FirstRead{.request = {coordinator_.begin_operation(), time_limit, options.range, options.filter},
                 .node_deadline = node_deadline,
                 .epoch = coordinator_.get_session().epoch,
                 .write_count = is_requested ? std::nullopt : std::optional(write_count_),

@@ -46,11 +46,11 @@ void append_node_runs(std::vector<NameRun>& runs, std::span<NameRun> node_runs, 
   }
 }
 
-bool is_job(const SelectorScope& scope) { return scope.job_size > 0; }
-bool is_job_without_size(const SelectorScope& scope) { return is_job(scope) && !scope.is_size_known; }
+bool is_job(const JobExtent& scope) { return scope.job_size > 0; }
+bool is_job_without_size(const JobExtent& scope) { return is_job(scope) && !scope.is_size_known; }
 
 // Appends the ranks that the size of a job implies. A rank in `members` is known not to be pruned.
-void append_implied_ranks(std::vector<NameRun>& runs, const std::string& prefix, const SelectorScope& scope,
+void append_implied_ranks(std::vector<NameRun>& runs, const std::string& prefix, const JobExtent& scope,
                           const NameTable& members) {
   const NameRun all_ranks{.prefix = prefix, .count = scope.job_size};
   if (scope.pruned_ranks.empty()) return runs.push_back(all_ranks);
@@ -64,7 +64,7 @@ void append_implied_ranks(std::vector<NameRun>& runs, const std::string& prefix,
 
 // Returns the names that `selector` asks for, or that a job's size implies, in each of `scopes`.
 Result<std::vector<NameRun>> list_expected_names(const PathComponent& selector,
-                                                 const std::map<std::string, SelectorScope>& scopes,
+                                                 const std::map<std::string, JobExtent>& scopes,
                                                  const NameTable& members) {
   const std::vector<NameRun> requested = selector.names ? selector.names->get_runs() : std::vector<NameRun>{};
   std::vector<NameRun> expected;
@@ -111,7 +111,7 @@ void qualify_duplicates(MemberTable& table, const Roster& roster) {
 Status MembershipBuilder::add_records(std::string_view state) {
   const size_t previous_size = nodes_.size();
   Status status = for_each_open_span(state, [&](const OpenSpan& span, const OpenRecord& record) {
-    add_members(span, record.members, record.stopped_indexes);
+    add_members(span, record.members, record.ranks.stopped_indexes);
     add_record(span, record);
   });
   // Invariant: the nodes of a malformed state have no members.
@@ -147,21 +147,26 @@ void MembershipBuilder::add_record(const OpenSpan& span, const OpenRecord& recor
         span.first_node, uint64_t{span.first_node} + span.node_count);
   }
   if (span.repeats_record) return;
-  job_names_.insert(record.job_names.begin(), record.job_names.end());
+  job_names_.insert(record.ranks.job_names.begin(), record.ranks.job_names.end());
   write_access_ = std::max(write_access_, record.write_access);
   is_exclusive_ &= record.is_exclusive;
   is_contestable_ |= record.ranks.is_contestable;
-  if (record.scopes == previous_scopes_) return;
+  if (record.scopes == previous_scopes_ && record.ranks.extents == previous_extents_) return;
   previous_scopes_ = record.scopes;
-  for (const SelectorScope& scope : record.scopes) {
-    SelectorScope& merged = scopes_[scope.selector_index][scope.prefix];
+  previous_extents_ = record.ranks.extents;
+  for (const SelectorScope& scope : record.scopes) scopes_[scope.selector_index][scope.prefix];
+  for (const JobExtent& extent : record.ranks.extents) {
+    if (extent.scope_index >= record.scopes.size()) throw DecodeError("a job's extent has no scope");
+    const SelectorScope& scope = record.scopes[extent.scope_index];
+    JobExtent& merged = scopes_[scope.selector_index][scope.prefix];
     // Without a size, each node knows only its own highest rank. The maximum does not depend on the replies'
     // order.
-    merged.job_size = std::max(merged.job_size, scope.job_size);
-    merged.is_size_known |= scope.is_size_known;
-    merged.pruned_ranks = std::max(merged.pruned_ranks, scope.pruned_ranks);
-    merged.job_name = std::max(merged.job_name, scope.job_name);
-    if (scope.run_id != 0 && !scope.job_name.empty()) run_ids_by_job_[scope.job_name].insert(scope.run_id);
+    merged.job_size = std::max(merged.job_size, extent.job_size);
+    merged.is_size_known |= extent.is_size_known;
+    merged.pruned_ranks = std::max(merged.pruned_ranks, extent.pruned_ranks);
+    merged.job_name = std::max(merged.job_name, extent.job_name);
+    if (extent.run_id != 0 && !extent.job_name.empty())
+      run_ids_by_job_[extent.job_name].insert(extent.run_id);
   }
 }
 
@@ -403,7 +408,7 @@ std::vector<NameRun> MembershipBuilder::list_undecided_names() const {
   return names;
 }
 
-bool MembershipBuilder::has_scope(bool (*predicate)(const SelectorScope&)) const {
+bool MembershipBuilder::has_scope(bool (*predicate)(const JobExtent&)) const {
   return std::ranges::any_of(scopes_, [predicate](const auto& selector) {
     return std::ranges::any_of(selector.second,
                                [predicate](const auto& entry) { return predicate(entry.second); });

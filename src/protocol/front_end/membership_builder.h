@@ -80,7 +80,7 @@ class MembershipBuilder {
   std::vector<Share> compute_shares(const Path& path, const Membership& membership, uint64_t target_count,
                                     const Roster& roster) const;
   std::vector<NameRun> list_undecided_names() const;
-  bool has_scope(bool (*predicate)(const SelectorScope&)) const;
+  bool has_scope(bool (*predicate)(const JobExtent&)) const;
 
   std::vector<NodeRuns> nodes_;  // These three become `matches_`.
   std::vector<NameRun> runs_;
@@ -92,8 +92,10 @@ class MembershipBuilder {
   Causes undecided_;
   Causes absent_ranks_;
   Causes unidentified_ranks_;
-  std::map<uint32_t, std::map<std::string, SelectorScope>> scopes_;  // By selector index, then by prefix.
+  // By selector index, then by prefix. The size is 0 if the directory is not a job.
+  std::map<uint32_t, std::map<std::string, JobExtent>> scopes_;
   std::vector<SelectorScope> previous_scopes_;
+  std::vector<JobExtent> previous_extents_;
   std::set<std::string> job_names_;
   std::map<std::string, RangeSet> nodes_by_resolved_job_;
   std::map<std::string, std::set<uint64_t>> run_ids_by_job_;

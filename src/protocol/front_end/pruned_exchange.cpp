@@ -15,7 +15,7 @@ struct PrunedExchange : std::enable_shared_from_this<PrunedExchange> {
     exchange.targets = nodes;
     unasked_nodes -= nodes;
     if (auto& first_read = std::get<OpenOperation>(exchange.body).first_read)
-      first_read->budget -= coordinator.get_time() - start_time;
+      first_read->time_limit -= coordinator.get_time() - start_time;
     exchange.on_done = [self = shared_from_this()](Coverage part) {
       add_coverage(self->coverage, std::move(part), self->open.targets);
       --self->pending_count;

@@ -34,7 +34,7 @@ void QueryBroker::handle_request(LinkId link, QueryRequest& request) {
   if (subjects_.size() >= kMaxIdleSubjectCount + busy_subject_count_) evict_idle_subjects();
   const TimePoint now = coordinator_.get_time();
   const QuerySource source{link, request.gather};
-  AnswerSender sender(environment_, get_generation());
+  AnswerSender sender(environment_, get_answer_version());
   for (SubjectQuestions& asked : request.subjects) {
     Subject& subject = subjects_[asked.subject];
     subject.name = asked.subject;
@@ -84,9 +84,9 @@ void QueryBroker::add_debug_file(const DebugFileReport& report) {
     cancel_attempts(subject);
     begin_selection(subject);
   }
-  if (report.generation != get_generation()) return;
+  if (report.answer_version != get_answer_version()) return;
   answers_.clear();
-  coordinator_.begin_answer_generation();
+  coordinator_.begin_answer_version();
 }
 
 void QueryBroker::advance_subject(Subject& subject) {
@@ -100,7 +100,7 @@ void QueryBroker::advance_subject(Subject& subject) {
     begin_selection(subject);
   }
   // No answer is published before the resolver is chosen: that of a node without the debug file would cost
-  // a partial result and a new generation.
+  // a partial result and a new answer version.
   if (!advance_selection(subject)) return report_timeouts(subject);
   cancel_attempts(subject);
   subject.is_resolver_chosen = subject.quality != AnswerQuality::kNone;
@@ -297,7 +297,7 @@ void QueryBroker::cancel_attempts(Subject& subject) {
 }
 
 void QueryBroker::publish_answers(Subject& subject, const Answers& answers, bool is_provisional) {
-  AnswerSender sender(environment_, get_generation());
+  AnswerSender sender(environment_, get_answer_version());
   const bool has_file = subject.quality >= AnswerQuality::kWithoutDebugFile;
   const auto get_status = [&](const std::optional<FileAnswer>& answer) {
     if (!answer) return AnswerStatus::kUnavailable;
@@ -341,7 +341,7 @@ void QueryBroker::report_timeouts(Subject& subject) {
   for (const auto& [node, attempt] : subject.attempts)
     progress_time = std::max(progress_time, attempt.progress_time);
   if (now < progress_time + subject.timeout) return;
-  AnswerSender sender(environment_, get_generation());
+  AnswerSender sender(environment_, get_answer_version());
   for (auto& [key, question] : subject.questions) {
     std::erase_if(question.sources, [&, &key = key](const QuerySource& source) {
       const auto exchange = coordinator_.find_exchange(source.second);

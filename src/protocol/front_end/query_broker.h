@@ -1,6 +1,6 @@
 // Has each question about a file answered by one node, the file's resolver, and caches the answers.
 //
-// Invariant: a question has one final answer in each answer generation, so all nodes show the same label for
+// Invariant: a question has one final answer in each answer version, so all nodes show the same label for
 // a function. Until the resolver is chosen, answers are held back.
 #pragma once
 
@@ -62,7 +62,7 @@ class QueryBroker {
   void add_debug_file(const DebugFileReport& report);
   // Returns false if no cache has the answer.
   bool add_cached_answer(AnswerSender& sender, const QuerySource& source, const Digest& key);
-  uint64_t get_generation() const { return coordinator_.get_session().answer_generation; }
+  uint64_t get_answer_version() const { return coordinator_.get_session().answer_version; }
 
   void advance_subject(Subject& subject);
   void begin_selection(Subject& subject);

@@ -195,15 +195,15 @@ class PathWalker {
   }
 
   void add_scope(const std::optional<JobRanks>& job, std::span<const DirectoryEntry> children) {
-    SelectorScope& scope = expansion_.record.scopes.emplace_back(SelectorScope{selector_index_, prefix_});
+    const auto scope_index = static_cast<uint32_t>(expansion_.record.scopes.size());
+    expansion_.record.scopes.push_back({selector_index_, prefix_});
     // One node's part of a job does not imply the job's other ranks.
     if (!job || !is_merged_) return;
-    scope.job_size = estimate_job_size(*job, children);
-    scope.is_size_known = job->size > 0;
-    scope.pruned_ranks = job->pruned_ranks;
-    if (scope.is_size_known) return;
-    scope.job_name = job->name;
-    scope.run_id = job->run_id;
+    JobExtent& extent = expansion_.record.ranks.extents.emplace_back(
+        JobExtent{scope_index, estimate_job_size(*job, children), job->size > 0, job->pruned_ranks});
+    if (extent.is_size_known) return;
+    extent.job_name = job->name;
+    extent.run_id = job->run_id;
   }
 
   Status visit_selected(const EntryPointer& directory, const std::optional<JobRanks>& job, size_t depth) {

@@ -61,7 +61,7 @@ void NodeServer::handle_request(LinkId link, Request& request, Operation& operat
       .node = static_cast<NodeId>(request.targets.front()),
       .epoch = operation.session.epoch,
       .number = operation.number,
-      .deadline = get_environment().get_time() + request.budget,
+      .deadline = get_environment().get_time() + request.time_limit,
       .argument = request.arguments.empty() ? std::string_view() : request.arguments.front().second};
   if (std::holds_alternative<FetchOperation>(operation.body)) {
     NodeResult parts = unwrap_result(context.node, fetch_contents(id, context.argument));
@@ -141,7 +141,7 @@ void NodeServer::start_first_read(const OperationContext& open_context, LedgerEn
   read.open_number = open_context.number;
   read.max_attached_bytes = request.max_attached_bytes;
   // The read call follows the open's reply, so this deadline is no later than that of a separate read.
-  runner_.run_operation({open.node, open_context.epoch, request.number, now + request.budget},
+  runner_.run_operation({open.node, open_context.epoch, request.number, now + request.time_limit},
                         ReadOperation{{open_context.number}, request.range, std::move(request.filter)});
 }
 

@@ -189,7 +189,7 @@ void OperationRunner::finish_open(const OperationContext& context, const Expansi
     return resources_.handler.finish_operation(context, NodeResult{.state = item->state});
   }
   OpenRecord record = expansion.record;
-  record.job_names = std::move(job_names);
+  record.ranks.job_names = std::move(job_names);
   const auto send_record = [this, context](const Members& members, OpenRecord& final_record) {
     resources_.handler.finish_operation(
         context, NodeResult{.state = encode_members(context.node, members, std::move(final_record))});
@@ -200,7 +200,7 @@ void OperationRunner::finish_open(const OperationContext& context, const Expansi
     return find_stopped_members(
         scheduler_, expansion.predicate_files, resources_.environment.get_time(), context.deadline,
         [item, send_record, record = std::move(record)](std::optional<RangeSet> indexes) mutable {
-          record.stopped_indexes = std::move(indexes);
+          record.ranks.stopped_indexes = std::move(indexes);
           send_record(item->expansion.matches, record);
         });
   }

@@ -106,8 +106,8 @@ void QueryClient::apply_expiry(QueryingBatch& batch, const ExpiryOperation& expi
 bool QueryClient::read_at_once(std::span<const EntryPointer> files, const ByteRange& range,
                                uint64_t operation_number, ImmediateContents& contents,
                                bool needs_function_ids) {
-  // Invariant: no read overtakes a queued call, or has the answers of a later generation than its own.
-  if (!scheduler_.is_idle() || operation_number < generation_) return false;
+  // Invariant: no read overtakes a queued call, or has the answers of a later answer version than its own.
+  if (!scheduler_.is_idle() || operation_number < answer_version_) return false;
   QueryContext queries(*cache_, {.start_time = environment_.get_time()}, needs_function_ids);
   contents.reserve(files.size());
   for (const EntryPointer& file : files) {
@@ -239,7 +239,7 @@ bool QueryClient::poll_searches(PendingBatch& pending) {
     } else if (**has_debug_file) {
       failure = {EAGAIN, "a debug file was found after the symbols had been read; the next read uses it"};
       resolver_.prefer_file(question.subject, *question.searched_file);
-      send_request(pending, {.debug_files = {{question.subject, pending.batch.node, generation_}}});
+      send_request(pending, {.debug_files = {{question.subject, pending.batch.node, answer_version_}}});
     } else {
       cache_->add_answer(key, {});
     }
@@ -268,12 +268,12 @@ void QueryClient::handle_reply(LinkId link, const QueryReply& reply) {
         0) {
       continue;
     }
-    raise_generation(reply.generation);
+    raise_answer_version(reply.answer_version);
     for (const QueryAnswer& received : reply.answers) {
       if (pending->open_questions.erase(received.key) == 0) continue;
       std::optional<Bytes> answer;
       if (received.status <= AnswerStatus::kProvisional) answer = make_bytes(std::string(received.bytes));
-      if (answer && received.status == AnswerStatus::kFinal && reply.generation == generation_)
+      if (answer && received.status == AnswerStatus::kFinal && reply.answer_version == answer_version_)
         cache_->add_answer(received.key, *answer);
       set_answer(*pending, received.key, answer, explain_status(received.status));
     }
@@ -318,8 +318,9 @@ void QueryClient::finish_batch(PendingBatch& pending) {
     if (member.failure) mark_undecided(index, *member.failure);
   }
   const bool has_used_answers = pending.batch.suspended_reads->has_used_answers();
-  // Invariant: the decided members of an operation all have the answers of the generation in which it began.
-  if (has_used_answers && pending.batch.operation_number < generation_) {
+  // Invariant: the decided members of an operation all have the answers of the answer version in which it
+  // began.
+  if (has_used_answers && pending.batch.operation_number < answer_version_) {
     for (size_t index = 0; index < results.size(); ++index)
       mark_undecided(index, {EAGAIN, "the symbols were reloaded during the read; the next read uses them"});
   }
@@ -332,17 +333,17 @@ void QueryClient::set_session(const SessionState& session) {
   if (std::exchange(epoch_, session.epoch) != session.epoch) {
     batches_.clear();
     expiries_.clear();
-    generation_ = 0;
+    answer_version_ = 0;
     clear_answers();
   }
   std::erase_if(expiries_,
                 [&](const auto& entry) { return !session.pending_operations.contains(entry.first); });
-  raise_generation(session.answer_generation);
+  raise_answer_version(session.answer_version);
 }
 
-void QueryClient::raise_generation(uint64_t generation) {
-  if (generation <= generation_) return;
-  generation_ = generation;
+void QueryClient::raise_answer_version(uint64_t answer_version) {
+  if (answer_version <= answer_version_) return;
+  answer_version_ = answer_version;
   clear_answers();
 }
 

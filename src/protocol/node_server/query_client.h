@@ -87,7 +87,7 @@ class QueryClient {
   // Sends the open questions of an operation again, because its request has arrived by another path.
   void repeat_questions(uint64_t operation_number);
   void handle_reply(LinkId link, const QueryReply& reply);
-  // A new epoch ends all reads. It empties the cache, as does a new answer generation.
+  // A new epoch ends all reads. It empties the cache, as does a new answer version.
   void set_session(const SessionState& session);
   // Does all work that is due, also the resolver's, and returns the next deadline.
   TimePoint finish_event();
@@ -125,7 +125,7 @@ class QueryClient {
                          const std::optional<Error>& failure);
   void report_early_results(PendingBatch& pending);
   void finish_batch(PendingBatch& pending);
-  void raise_generation(uint64_t generation);
+  void raise_answer_version(uint64_t answer_version);
   void clear_answers();
 
   Environment& environment_;
@@ -137,7 +137,7 @@ class QueryClient {
   std::list<BatchPointer> batches_;
   std::map<uint64_t, ExpiryOperation> expiries_;  // Of pending operations, by number.
   uint64_t epoch_ = 0;
-  uint64_t generation_ = 0;
+  uint64_t answer_version_ = 0;
 };
 
 }  // namespace tgfs

@@ -21,7 +21,8 @@ void AnswerSender::send_answers() {
 }
 
 void AnswerSender::send_batch(const QuerySource& source, Batch batch) {
-  send_message(environment_, source.first, QueryReply{source.second, generation_, std::move(batch.answers)});
+  send_message(environment_, source.first,
+               QueryReply{source.second, answer_version_, std::move(batch.answers)});
 }
 
 }  // namespace tgfs

@@ -13,8 +13,8 @@ using QuerySource = std::pair<LinkId, uint64_t>;
 
 class AnswerSender {
  public:
-  AnswerSender(Environment& environment, uint64_t generation)
-      : environment_(environment), generation_(generation) {}
+  AnswerSender(Environment& environment, uint64_t answer_version)
+      : environment_(environment), answer_version_(answer_version) {}
 
   void add_answer(const QuerySource& source, const Digest& key, AnswerStatus status,
                   const Bytes& answer = {});
@@ -30,7 +30,7 @@ class AnswerSender {
   void send_batch(const QuerySource& source, Batch batch);
 
   Environment& environment_;
-  uint64_t generation_;
+  uint64_t answer_version_;
   std::map<QuerySource, Batch> batches_;
 };
 

@@ -10,8 +10,9 @@ namespace {
 // A node that has shut down serves nothing, so it exits even if its front end has crashed before the Exit.
 // This exceeds the timeout of the ShutdownOperation, whose retries it must answer.
 constexpr Duration kExitDelay = std::chrono::seconds(5);
-// A request keeps this fraction of its budget, because a parent's clock that has stopped looks like a delay.
-constexpr int kMinBudgetDivisor = 8;
+// A request keeps this fraction of its time limit, because a parent's clock that has stopped looks like a
+// delay.
+constexpr int kMinTimeLimitDivisor = 8;
 
 }  // namespace
 
@@ -66,7 +67,7 @@ void ChildDaemon::handle_parent_message(LinkId link, Message& message) {
     if (!is_in_order) return;
     if (std::holds_alternative<ShutdownOperation>(operation->body) && config_.identity.role == Role::kNode)
       exit_time_ = environment_.get_time() + kExitDelay;
-    reduce_budget(link, *request);
+    reduce_time_limit(link, *request);
     handle_request(link, *request, *operation);
   } else if (auto* heartbeat = std::get_if<Heartbeat>(&message)) {
     if (!accept_parent(link, heartbeat->incarnation)) return;
@@ -98,10 +99,10 @@ void ChildDaemon::handle_parent_message(LinkId link, Message& message) {
   }
 }
 
-void ChildDaemon::reduce_budget(LinkId link, Request& request) {
+void ChildDaemon::reduce_time_limit(LinkId link, Request& request) {
   const Duration delay = delays_[link].record_message(request.send_time, environment_.get_time());
-  request.budget = std::max(request.budget - delay - environment_.get_round_trip_time(link),
-                            request.budget / kMinBudgetDivisor);
+  request.time_limit = std::max(request.time_limit - delay - environment_.get_round_trip_time(link),
+                                request.time_limit / kMinTimeLimitDivisor);
 }
 
 bool ChildDaemon::accept_parent(LinkId link, uint64_t incarnation) {

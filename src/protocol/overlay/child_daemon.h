@@ -59,7 +59,7 @@ class ChildDaemon : public StateMachine {
   // Alternates between the front end and its standby.
   const std::string& choose_join_address();
   // Deducts the time that the request and its reply spend on the way.
-  void reduce_budget(LinkId link, Request& request);
+  void reduce_time_limit(LinkId link, Request& request);
   void record_contact();
   void try_join();
   bool should_keep_join_link() const;

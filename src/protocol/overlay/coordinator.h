@@ -95,7 +95,7 @@ class Coordinator final : public StateMachine {
     session_.lineage_id = lineage_id;
     return last_operation_number_ = restart_operation_number_;
   }
-  void begin_answer_generation() { end_operation(session_.answer_generation = begin_operation()); }
+  void begin_answer_version() { end_operation(session_.answer_version = begin_operation()); }
 
   Deadlines compute_deadlines(Duration timeout, bool skips_stragglers = false);
   GatherId start_exchange(Exchange exchange);

@@ -136,7 +136,7 @@ using NodeArguments = std::vector<std::pair<NodeId, std::string>>;
 struct Request {
   uint64_t incarnation = 0;
   AttemptId attempt;
-  Duration budget{};  // The time from `send_time` until the reply is due.
+  Duration time_limit{};  // The time from `send_time` until the reply is due.
   std::optional<RouteReference> route;
   RangeSet targets;
   NodeArguments arguments;
@@ -147,8 +147,8 @@ struct Request {
   Duration send_time{};       // As in Heartbeat.
 
   // `operation` is last, so that the send queues of links can share it.
-  TGFS_FIELDS(incarnation, attempt, budget, route, targets, arguments, proxy_depth, is_host_lost, send_time,
-              operation)
+  TGFS_FIELDS(incarnation, attempt, time_limit, route, targets, arguments, proxy_depth, is_host_lost,
+              send_time, operation)
 };
 
 // A node sends one reply to a request. A relay sends one or more, over disjoint nodes; an empty one is

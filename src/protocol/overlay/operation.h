@@ -12,7 +12,6 @@
 #include "base/common/stop_policy.h"
 #include "base/common/write_tag.h"
 #include "base/selectors/options.h"
-#include "base/selectors/pruned_names.h"
 #include "base/sets/member_table.h"
 #include "base/sets/name_run.h"
 #include "base/sets/range_set.h"
@@ -45,7 +44,7 @@ struct SessionState {
   RangeSet open_groups;  // A group's ID is the number of the operation that opened it.
   RangeSet pending_operations;
   // Raised to discard the cached answers about files. Operations with lower numbers began before that.
-  uint64_t answer_generation = 0;
+  uint64_t answer_version = 0;
   RosterVersion known_roster_version;  // The newest of earlier front ends that this one knows of.
   std::string front_end_address;       // Empty in term 0, where a daemon joins at its own `join_address`.
   std::string standby_address;         // Of the latest standby, if any.
@@ -64,7 +63,7 @@ struct SessionState {
            (pending_operations.contains(number) || number == kUnorderedOperationNumber);
   }
 
-  TGFS_FIELDS(epoch, front_end_id, lineage_id, version, open_groups, pending_operations, answer_generation,
+  TGFS_FIELDS(epoch, front_end_id, lineage_id, version, open_groups, pending_operations, answer_version,
               known_roster_version, front_end_address, standby_address)
 };
 
@@ -95,12 +94,12 @@ struct ListingEntry {
 // request. A ReadOperation with its number obtains the result from a node that had none for the open's reply.
 struct FirstReadRequest {
   uint64_t number = 0;
-  Duration budget{};  // From the end of the node's own open.
+  Duration time_limit{};  // From the end of the node's own open.
   ByteRange range;
   FilterSpec filter;                // Never one that may block.
   uint32_t max_attached_bytes = 0;  // A node whose distinct contents total at most this attaches them.
 
-  TGFS_FIELDS(number, budget, range, filter, max_attached_bytes)
+  TGFS_FIELDS(number, time_limit, range, filter, max_attached_bytes)
 };
 
 // State: see open_state.h. A node's argument, if any, replaces `path`.
@@ -120,16 +119,9 @@ struct OpenOperation {
 struct SelectorScope {
   uint32_t selector_index = 0;
   std::string prefix;  // What the earlier selectors matched, each followed by `/`.
-  // 0 if the directory is not a job. Without `is_size_known`, one more than the node's highest rank.
-  uint32_t job_size = 0;
-  bool is_size_known = false;
-  PrunedNames pruned_ranks;
-  // These two are from JobRanks, and are set only without `is_size_known`.
-  std::string job_name;
-  uint64_t run_id = 0;
 
   bool operator==(const SelectorScope&) const = default;
-  TGFS_FIELDS(selector_index, prefix, job_size, is_size_known, pruned_ranks, job_name, run_id)
+  TGFS_FIELDS(selector_index, prefix)
 };
 
 // Names that are not members on a node, and why.
@@ -153,12 +145,7 @@ struct OpenRecord {
   std::vector<SelectorScope> scopes;
   RankRecord ranks;
 
-  // These two are the node's part of a JobSurvey. Indexes, unlike names, let the records of many nodes be
-  // equal.
-  std::vector<std::string> job_names;
-  std::optional<RangeSet> stopped_indexes;
-  TGFS_FIELDS(write_access, is_exclusive, members, excluded, undecided, scopes, ranks, job_names,
-              stopped_indexes)
+  TGFS_FIELDS(write_access, is_exclusive, members, excluded, undecided, scopes, ranks)
 };
 
 // The files of a read or write. A node's argument, if any, is a RangeSet that selects among its members.

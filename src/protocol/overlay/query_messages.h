@@ -32,9 +32,9 @@ struct SubjectQuestions {
 struct DebugFileReport {
   QuerySubject subject;
   NodeId node = kNoNode;
-  uint64_t generation = 0;  // Of the answer. See SessionState.
+  uint64_t answer_version = 0;  // Of the answer. See SessionState.
 
-  TGFS_FIELDS(subject, node, generation)
+  TGFS_FIELDS(subject, node, answer_version)
 };
 
 // A child to a parent.
@@ -66,10 +66,10 @@ struct QueryAnswer {
 // it.
 struct QueryReply {
   uint64_t gather = 0;
-  uint64_t generation = 0;  // See SessionState.
+  uint64_t answer_version = 0;  // See SessionState.
   std::vector<QueryAnswer> answers;
 
-  TGFS_FIELDS(gather, generation, answers)
+  TGFS_FIELDS(gather, answer_version, answers)
 };
 
 // The operation that the front end sends to a resolver. State: ResolveState. The resolver replies at the

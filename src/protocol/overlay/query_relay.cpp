@@ -17,7 +17,7 @@ void QueryRelay::handle_request(LinkId link, QueryRequest& request) {
   if (!request.debug_files.empty())
     send_message(environment_, parent->first,
                  QueryRequest{parent->second, {}, std::move(request.debug_files)});
-  AnswerSender sender(environment_, generation_);
+  AnswerSender sender(environment_, answer_version_);
   for (SubjectQuestions& asked : request.subjects) {
     SubjectState& subject = gather.subjects[asked.subject];
     // A child that sends no question reports more holders for an earlier one.
@@ -60,17 +60,17 @@ void QueryRelay::send_questions(GatherState& gather) {
 }
 
 void QueryRelay::handle_reply(LinkId link, const QueryReply& reply) {
-  AnswerSender sender(environment_, reply.generation);
+  AnswerSender sender(environment_, reply.answer_version);
   for (const QueryAnswer& received : reply.answers) {
     const Bytes answer = make_bytes(std::string(received.bytes));
     for (auto& [id, gather] : gathers_) {
       if (gather.parent != QuerySource{link, reply.gather}) continue;
       const auto waiting = gather.waiting_links.extract(received.key);
       if (waiting.empty()) continue;
-      raise_generation(reply.generation);
+      raise_answer_version(reply.answer_version);
       // Invariant: only final answers are cached. A timeout or a provisional answer would hide a later,
       // better one.
-      if (received.status == AnswerStatus::kFinal && reply.generation == generation_)
+      if (received.status == AnswerStatus::kFinal && reply.answer_version == answer_version_)
         answers_.add_content(received.key, answer);
       for (const LinkId child : waiting.mapped())
         sender.add_answer({child, id}, received.key, received.status, answer);
@@ -82,14 +82,14 @@ void QueryRelay::handle_reply(LinkId link, const QueryReply& reply) {
 void QueryRelay::set_session(const SessionState& session) {
   if (std::exchange(epoch_, session.epoch) != session.epoch) {
     answers_.clear();
-    generation_ = 0;
+    answer_version_ = 0;
   }
-  raise_generation(session.answer_generation);
+  raise_answer_version(session.answer_version);
 }
 
-void QueryRelay::raise_generation(uint64_t generation) {
-  if (generation <= generation_) return;
-  generation_ = generation;
+void QueryRelay::raise_answer_version(uint64_t answer_version) {
+  if (answer_version <= answer_version_) return;
+  answer_version_ = answer_version;
   answers_.clear();
 }
 

@@ -26,7 +26,7 @@ class QueryRelay {
 
   void handle_request(LinkId link, QueryRequest& request);
   void handle_reply(LinkId link, const QueryReply& reply);
-  // A new epoch or answer generation empties the cache.
+  // A new epoch or answer version empties the cache.
   void set_session(const SessionState& session);
   void advance_time();
   // Forgets the questions of the gathers that have ended, and returns when `advance_time` is next due.
@@ -47,13 +47,13 @@ class QueryRelay {
   };
 
   void send_questions(GatherState& gather);
-  void raise_generation(uint64_t generation);
+  void raise_answer_version(uint64_t answer_version);
 
   Environment& environment_;
   Timing timing_;
   ParentFinder find_parent_;
   uint64_t epoch_ = 0;
-  uint64_t generation_ = 0;
+  uint64_t answer_version_ = 0;
   ContentCache answers_;
   std::map<uint64_t, GatherState> gathers_;
 };

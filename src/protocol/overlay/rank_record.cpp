@@ -19,6 +19,13 @@ bool extend_run(ClaimRun& run, const ClaimRun& next) {
 
 }  // namespace
 
+void ClaimBuilder::add_claim(const QualifiedRank& rank) {
+  if (ranks_.empty() || ranks_.back() < rank) return ranks_.push_back(rank);
+  if (ranks_.back() == rank) return;
+  if (const auto position = std::ranges::lower_bound(ranks_, rank); *position != rank)
+    ranks_.insert(position, rank);
+}
+
 void ClaimBuilder::add_member(const QualifiedRank& rank, uint32_t index) {
   add_claim(rank);
   if (segments_.empty() || segments_.back().rank != rank ||
@@ -39,9 +46,17 @@ std::vector<JobClaims> ClaimBuilder::build_claims(uint64_t base) const {
                        .is_repeated = is_repeated};
     if (runs.empty() || !extend_run(runs.back(), run)) runs.push_back(run);
   };
-  std::set<QualifiedRank> remaining_ranks = ranks_;
-  for (const Segment& segment : segments_) append_segment(segment, remaining_ranks.erase(segment.rank) == 0);
-  for (const QualifiedRank& rank : remaining_ranks) append_segment({rank}, /*is_repeated=*/false);
+  std::vector<bool> has_member(ranks_.size());
+  size_t index = 0;
+  for (const Segment& segment : segments_) {
+    if (index == ranks_.size() || ranks_[index] != segment.rank)
+      index = std::ranges::lower_bound(ranks_, segment.rank) - ranks_.begin();
+    append_segment(segment, /*is_repeated=*/has_member[index]);
+    has_member[index++] = true;
+  }
+  for (index = 0; index < ranks_.size(); ++index) {
+    if (!has_member[index]) append_segment({ranks_[index]}, /*is_repeated=*/false);
+  }
   return claims;
 }
 

@@ -2,12 +2,12 @@
 #pragma once
 
 #include <optional>
-#include <set>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "base/common/qualified_rank.h"
+#include "base/selectors/pruned_names.h"
 #include "base/sets/name_run.h"
 #include "base/sets/range_set.h"
 
@@ -50,7 +50,7 @@ inline uint64_t get_claim_base(std::span<const NameRun> members) {
 
 class ClaimBuilder {
  public:
-  void add_claim(const QualifiedRank& rank) { ranks_.insert(rank); }
+  void add_claim(const QualifiedRank& rank);
   // Also claims `rank`. The calls for one job have ascending values of `index`.
   void add_member(const QualifiedRank& rank, uint32_t index);
   bool empty() const { return ranks_.empty(); }
@@ -63,7 +63,7 @@ class ClaimBuilder {
     uint32_t member_count = 0;
   };
 
-  std::set<QualifiedRank> ranks_;
+  std::vector<QualifiedRank> ranks_;  // Sorted and distinct. A walk finds them in nearly that order.
   std::vector<Segment> segments_;
 };
 
@@ -80,13 +80,32 @@ struct RankAbsence {
   TGFS_FIELDS(rank, name, cause)
 };
 
+// The ranks that a selector in a job's directory implies.
+struct JobExtent {
+  uint32_t scope_index = 0;  // In OpenRecord::scopes.
+  uint32_t job_size = 0;     // Without `is_size_known`, one more than the node's highest rank.
+  bool is_size_known = false;
+  PrunedNames pruned_ranks;
+  // These two are from JobRanks, and are set only without `is_size_known`.
+  std::string job_name;
+  uint64_t run_id = 0;
+
+  bool operator==(const JobExtent&) const = default;
+  TGFS_FIELDS(scope_index, job_size, is_size_known, pruned_ranks, job_name, run_id)
+};
+
 struct RankRecord {
   std::vector<JobClaims> claims;
   std::vector<RankAbsence> absences;
   std::string resolved_job_name;  // JobRanks::name of the one job that the path leads to, or empty.
   bool is_contestable = false;    // A member belongs to a rank that another node may claim too.
+  std::vector<JobExtent> extents;
+  // These two are the node's part of a JobSurvey. Indexes, unlike names, let the records of many nodes be
+  // equal.
+  std::vector<std::string> job_names;
+  std::optional<RangeSet> stopped_indexes;
 
-  TGFS_FIELDS(claims, absences, resolved_job_name, is_contestable)
+  TGFS_FIELDS(claims, absences, resolved_job_name, is_contestable, extents, job_names, stopped_indexes)
 };
 
 }  // namespace tgfs

@@ -68,15 +68,15 @@ void Relay::handle_request(LinkId link, Request& request, Operation& operation) 
                .operation = std::move(operation),
                .memory = std::move(*memory),
                .target_count = request.targets.size(),
-               .flush_time = now + std::min(get_config().timing.progress_interval, request.budget / 2),
+               .flush_time = now + std::min(get_config().timing.progress_interval, request.time_limit / 2),
                .keepalive_time = now + get_config().timing.get_keepalive_interval(),
-               .deadline = now + request.budget + kMaxFilterJobWait};
+               .deadline = now + request.time_limit + kMaxFilterJobWait};
   forwarded.results.reserve(route->children.size());
   GatherRequest gather_request{.operation = std::string(request.operation),
                                .route = std::move(route),
                                .targets = std::move(request.targets),
                                .arguments = std::move(request.arguments),
-                               .node_deadline = now + request.budget,
+                               .node_deadline = now + request.time_limit,
                                .proxy_depth = request.proxy_depth,
                                .is_host_lost = request.is_host_lost};
   gather_request.classify_operation(forwarded.operation);

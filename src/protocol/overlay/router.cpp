@@ -7,7 +7,7 @@ namespace tgfs {
 namespace {
 
 // Each level keeps this fraction of the remaining time for the reply's way back.
-constexpr int kBudgetMarginDivisor = 256;
+constexpr int kTimeLimitMarginDivisor = 256;
 constexpr uint64_t kMaxLastTargetCount = 128;
 // A hedge of a larger operation would add to the congestion that delays its first attempt.
 constexpr size_t kMaxCongestedHedgeBytes = 4096;
@@ -54,8 +54,8 @@ void Router::start_gather(GatherId id, GatherRequest request) {
   gather.id = id;
   gather.pending = request.targets;
   gather.start_time = peers_.get_running_time(now);
-  gather.budget = request.node_deadline - now;
-  if (role_ == Role::kFrontEnd && gather.budget > timing_.suspect_timeout && !request.is_health_check)
+  gather.time_limit = request.node_deadline - now;
+  if (role_ == Role::kFrontEnd && gather.time_limit > timing_.suspect_timeout && !request.is_health_check)
     gather.last_hedge_time = request.node_deadline - timing_.hedge_delay;
   gather.request = std::move(request);
   gather.attempts.reserve(gather.request.route->children.size());
@@ -151,7 +151,7 @@ void Router::send_request(Gather& gather, const RoutePointer& route, Peer& peer,
   send_message(environment_, link,
                Request{.incarnation = peer.daemon->incarnation,
                        .attempt = {gather.id, static_cast<uint32_t>(gather.attempts.size())},
-                       .budget = remaining - remaining / kBudgetMarginDivisor,
+                       .time_limit = remaining - remaining / kTimeLimitMarginDivisor,
                        .route = is_proxy ? RouteReference{route->digest, encode_route(*route)}
                                          : PeerTable::reference_route(peer, route),
                        .targets = targets,
@@ -419,7 +419,7 @@ void Router::update_stragglers(Gather& gather) {
 // A node with a slow member responds to the probe, and gets the next one later.
 void Router::probe_awaited_peers(Gather& gather) {
   const Duration now = peers_.get_running_time();
-  const Duration min_node_delay = std::min(timing_.hedge_delay / 2, gather.budget / 4);
+  const Duration min_node_delay = std::min(timing_.hedge_delay / 2, gather.time_limit / 4);
   for (const Attempt& attempt : gather.attempts) {
     if (attempt.awaited.empty()) continue;
     Peer& peer = peers_.use_peer(attempt.get_receiver());
@@ -435,18 +435,19 @@ void Router::probe_awaited_peers(Gather& gather) {
   }
 }
 
-// Each level of hung relays gets an equal share of the budget, and the nodes two shares.
+// Each level of hung relays gets an equal share of the time limit, and the nodes two shares.
 bool Router::is_overdue(const Gather& gather, const Route& route, Duration silence) const {
-  if (gather.budget <= timing_.suspect_timeout) return false;
-  const Duration budget = gather.request.node_deadline - environment_.get_time() + silence;
-  return silence >= std::max(2 * timing_.hedge_delay, budget / static_cast<int64_t>(get_height(route) + 2));
+  if (gather.time_limit <= timing_.suspect_timeout) return false;
+  const Duration time_limit = gather.request.node_deadline - environment_.get_time() + silence;
+  return silence >=
+         std::max(2 * timing_.hedge_delay, time_limit / static_cast<int64_t>(get_height(route) + 2));
 }
 
 // A hedge would fetch contents twice over a slow or distant link. The copy that loses stays queued there,
 // outside the fetch window, and the replies to other clients wait behind it.
 bool Router::may_be_in_transit(const Gather& gather, const Peer& peer, const Route& route,
                                Duration silence) const {
-  if (!gather.request.is_fetch || gather.budget <= timing_.suspect_timeout ||
+  if (!gather.request.is_fetch || gather.time_limit <= timing_.suspect_timeout ||
       is_overdue(gather, route, silence))
     return false;
   // Its reply may also be queued behind those to earlier requests.

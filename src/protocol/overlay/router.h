@@ -97,9 +97,9 @@ class Router {
     GatherId id = 0;
     GatherRequest request;
     Duration start_time{};
-    Duration budget{};  // From the start to `request.node_deadline`.
-    RangeSet pending;   // Targets that the handler has not received.
-    RangeSet refused;   // Targets that have refused an attempt's connection.
+    Duration time_limit{};  // From the start to `request.node_deadline`.
+    RangeSet pending;       // Targets that the handler has not received.
+    RangeSet refused;       // Targets that have refused an attempt's connection.
     Stragglers stragglers;
     std::vector<Attempt> attempts;
     RoutePointer hedged_relay;  // That of the last hedge, until its outcome is known.

@@ -54,7 +54,7 @@ TEST(BulkMessage, RelayUsesTheRouteOfARequestThatANewRouteHasOvertaken) {
   }
   environment.messages.clear();
   relay.handle_message(kParentLink, encode_value(Message(Request{.incarnation = kRelayIncarnation,
-                                                                 .budget = 1s,
+                                                                 .time_limit = 1s,
                                                                  .route = RouteReference{old_route->digest},
                                                                  .targets = old_route->nodes,
                                                                  .operation = encode_value(operation)})));
