@@ -100,6 +100,11 @@ class LoginLauncher {
 
   bool is_held() const { return request_.remote.is_login_held && !request_.should_stop; }
 
+  // Without a tree, the time of a launch grows with the host count, so the timeout limits only a stall.
+  void record_progress(TimePoint time) {
+    if (!request_.remote.has_login_tree()) deadline_ = std::max(deadline_, time + request_.timeout);
+  }
+
   void queue_subtrees(HostList hosts, uint32_t fan_out) {
     std::erase_if(hosts, [this](const std::string& host) { return !pending_hosts_.contains(host); });
     if (!request_.remote.has_login_tree()) {
@@ -154,7 +159,7 @@ class LoginLauncher {
         connection_limit_ = connections_.size();
         break;
       }
-      contacted_hosts_.insert(subtree.front());
+      if (contacted_hosts_.insert(subtree.front()).second) record_progress(Clock::now());
       connections_.push_back({subtree.front(), {subtree.begin() + 1, subtree.end()}, std::move(*process)});
     }
     return {};
@@ -166,9 +171,7 @@ class LoginLauncher {
     for (const std::string& line : connection.process->read_lines()) {
       if (status) status = handle_line(connection, line);
     }
-    // Without a tree, the time of a launch grows with the host count, so the timeout limits only a stall.
-    if (!request_.remote.has_login_tree() && connection.has_greeting)
-      deadline_ = std::max(deadline_, connection.process->get_input_time() + request_.timeout);
+    if (connection.has_greeting) record_progress(connection.process->get_input_time());
     if (connection.is_released) return false;
     if (status && connection.process->is_finished()) status = describe_exit(connection);
     if (!status) complete_host({connection.host, status.error().message});

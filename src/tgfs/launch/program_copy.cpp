@@ -23,11 +23,12 @@ namespace {
 // C library, if any. The response is a line with the encoded and the decoded size, and then the bytes.
 constexpr std::string_view kScript = R"sh({{
 fail() {{ echo "tgfs-copy-error $1"; exit 1; }}
+has_programs() {{ [ -f "$directory/ready" ] && [ -f "$directory/tgfs" ] && [ -f "$directory/tgfsd" ]; }}
 use_directory() {{
   directory=$1/tgfs-programs-$user-{digest}
   [ -d "$directory" ] || mkdir -m 700 "$directory" || return
   [ -O "$directory" ] && [ ! -h "$directory" ] || return
-  [ -f "$directory/ready" ] && return
+  has_programs && return
   echo : > "$directory/probe$$" && chmod 700 "$directory/probe$$" && "$directory/probe$$"
   status=$?
   rm -f "$directory/probe$$"
@@ -61,7 +62,8 @@ user=$(id -u 2> /dev/null)
 decoder=cat
 command -v gzip > /dev/null && decoder='gzip -dc'
 choose_directory
-if [ ! -f "$directory/ready" ]; then
+if ! has_programs; then
+  rm -f "$directory/ready"
   if [ ! -e {loader} ] || ! receive_programs ''; then
     for name in {libraries}; do receive_file $name ''; done
     receive_programs "$directory" || fail "cannot run $directory/tgfs: $error"

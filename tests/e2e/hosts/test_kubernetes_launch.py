@@ -99,7 +99,9 @@ def test_programs_reach_images_without_tar_glibc_or_writable_root(cluster):
     assert "tgfsd" in cluster.run_in_root("n001", "ls scratch/tgfs-programs-*")
 
     inode = cluster.run_in_root("n01", "ls -i tmp/tgfs-programs-*/tgfsd")
+    cluster.run_in_root("n1", "rm tmp/tgfs-programs-*/tgfs")
     cluster.run_tgfs("down", kubeconfig="/second")
+    assert "tgfs\n" in cluster.run_in_root("n1", "ls tmp/tgfs-programs-*")
     assert cluster.run_in_root("n01", "ls -i tmp/tgfs-programs-*/tgfsd") == inode
     assert all(call.startswith("/first --context=lab --namespace=team ") for call in cluster.list_calls()[1:])
 
