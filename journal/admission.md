@@ -35,7 +35,7 @@ No call waits for a batch to form: an admitted call takes along those that wait 
 A call's membership is derived from the union's only if that is exact. A cause without members, or one that also names other ranks, makes the
 call run alone. A batched read gives each call the labels of its members. The batch does not await stragglers or keep failures: each call asks
 such a node itself, with its own members. So another client's stuck rank costs about 100 ms, and changes no outcome. Filters that reduce
-(`sum`, `top`) cannot be divided, and share only between equal calls.
+(`sum`, `top`) cannot be divided; see [below](#filters-that-reduce-and-where).
 
 One 32-core AMD EPYC VM, 2,000 nodes in 20 network namespaces on 7 cores, while two other benchmarks used the other cores; three runs of 12 s, in ms:
 
@@ -49,6 +49,30 @@ The front end used 25-30% of a core. A call takes about seven operations' time, 
 Fewer operations in flight make the batches larger. On four busy cores with 100 selectors, a probe after 400 ms instead of 50 took the p99 from
 1,167-1,205 to 993-1,067 ms, and half the window as well to 744-865 (two runs each). Both would delay independent reads on a real cluster, so they
 apply only to batches: one costs twice its nodes, and is probed after 250 ms. In three alternating runs, that took the p99 from 1,080-1,318 to 823-916.
+
+### Filters that reduce, and `where`
+
+With these, the same 256 clients got `EBUSY`: 100 distinct selectors were 100 round trips.
+
+| option | why not, or result |
+| --- | --- |
+| Read the union's values as classes, and reduce them in the front end | Not built. It takes each member's value through the tree, costs the front end 64,000 members for each call, and does not work for plug-ins. |
+| States tagged with a segment, which relays merge by tag | Not built. Every node would get the table of segments, and every relay a new state format. |
+| **One exchange for each segment, a set of nodes that the same calls select whole** | Relays merge only within an exchange, so neither they nor the nodes change. Each node still gets one request. |
+
+A call merges the states of its segments, at most 200 for 100 ranges, and asks the nodes that it selects in part itself. In a cyclic placement that
+is every node, so only the opens are shared there.
+
+An open with `where` keeps the rejected names, so that a call's missing ranks are exact. It does not await a stuck rank for more than 0.4 s; the calls
+that select that rank then run alone.
+
+2,000 nodes on four cores of a loaded machine, 8 s, one run each, every answer checked:
+
+| `bench/run clients` with | fc02d378 | reads | p50 | p99 |
+| --- | --- | --- | --- | --- |
+| `--filter sum` | `EBUSY` | 5,316 | 346 | 574 |
+| `--filter count` | `EBUSY` | 6,860 | 265 | 361 |
+| `--where` | `EBUSY` | 4,072 | 500 | 621 |
 
 ## Paced writes
 
@@ -79,4 +103,4 @@ because each crosses every level. The timed quarter gives the worst reads.
 An estimate of the rendering time ended the wait for slow members early, by up to a third of the timeout, and a slower rendering was still late. Now
 members have their whole time, and a rendering on a worker thread ends with the deadline: the result is then partial, and has no data. That is
 worse than before for a result that takes more than about a twelfth of the timeout to render and also has a stuck member. Rendering a copy of the
-result while only stragglers remain would avoid that, at twice the memory. It was not built.
+result while only stragglers remain would avoid that, at twice the memory. It was not built; [a trial rendering](trial-rendering.md) was.
