@@ -11,8 +11,10 @@ using namespace std::chrono_literals;
 constexpr Duration kTickInterval = 100ms;
 // The primary's host acknowledges nothing.
 constexpr Duration kMaxHostSilence = 500ms;
-// On a live host, the supervisor replaces a front end sooner: one that has crashed, and one that is stopped.
+// On a live host, the supervisor is faster. It starts the successor of a crashed front end at once, and kills a
+// stopped one within 2.25 s, which closes the link.
 constexpr Duration kMaxRefusalDuration = 1500ms;
+constexpr Duration kMaxLinkSilence = 2400ms;
 constexpr Duration kMaxPrimarySilence = 4s;
 constexpr Duration kConnectTimeout = 1s;
 
@@ -129,7 +131,7 @@ void Standby::send_client_data(std::string_view bytes) {
 
 bool Standby::is_primary_suspect() const {
   return host_silence_ >= kMaxHostSilence || refusal_duration_ >= kMaxRefusalDuration ||
-         primary_silence_ >= kMaxPrimarySilence;
+         (link_ != kNoLink && link_silence_ >= kMaxLinkSilence) || primary_silence_ >= kMaxPrimarySilence;
 }
 
 void Standby::advance_time() {
