@@ -11,8 +11,8 @@ using namespace std::chrono_literals;
 constexpr Duration kTickInterval = 100ms;
 // The primary's host acknowledges nothing.
 constexpr Duration kMaxHostSilence = 500ms;
-// On a live host, the supervisor is faster. It starts the successor of a crashed front end at once, and kills a
-// stopped one within 2.25 s, which closes the link.
+// On a live host, the supervisor is faster. It starts the successor of a crashed front end at once, and kills
+// a stopped one within 2.25 s, which closes the link.
 constexpr Duration kMaxRefusalDuration = 1500ms;
 constexpr Duration kMaxLinkSilence = 2400ms;
 constexpr Duration kMaxPrimarySilence = 4s;
