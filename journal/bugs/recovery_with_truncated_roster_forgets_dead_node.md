@@ -6,7 +6,8 @@
 
 **Cause.** The host seems never to have joined, so `down` does not log in to it.
 
-**Fix.** None was attempted. A join is flushed before its confirmation, so this needs a damaged or older copy of the roster. Such a
-copy equals the roster of a launch with a dead host, for which each `down` after a recovery would then wait and stay unfinished.
+**Fix.** A seal makes a damaged roster count as lost. An older copy equals the roster of a launch with a dead host, so the launch
+record names the hosts whose node server started, and `down` logs in to those that the roster shows as never joined.
 
-**Test.** `tests/cases/recovery/recovery_with_truncated_roster_forgets_dead_node.sh`, an expected failure.
+**Test.** `tests/cases/recovery/recovery_with_truncated_roster_forgets_dead_node.sh` and
+`recovery_with_older_roster_forgets_dead_node.sh`.

@@ -48,13 +48,15 @@ struct LaunchRecord {
   std::vector<std::string> aliases;  // The hosts that `up` has taken out of the plan.
   bool has_remote_tgfs_option = false;
   std::optional<Duration> launch_timeout;  // `--timeout`, once each agent has reported or timed out.
+  // Those whose node server has joined, which an older copy of the roster does not show.
+  std::vector<std::string> started_hosts;
   std::vector<RemoteFrontEnd> front_ends;  // A remote primary precedes the standby.
   // Before the shutdown, only the daemons that the roster may lack: removed ones, and those of a lost roster.
   RemnantTable remnants;
   std::optional<TreeShutdown> shutdown;
 
   TGFS_FIELDS(plan, session_tag, agent_tag, job_start_time, aliases, has_remote_tgfs_option, launch_timeout,
-              front_ends, remnants, shutdown)
+              started_hosts, front_ends, remnants, shutdown)
 };
 
 std::string encode_launch_record(const LaunchRecord& record);

@@ -20,6 +20,7 @@ struct LaunchOutcome {
   size_t report_count = 0;
   size_t relay_count = 0;
   size_t node_count = 0;
+  HostList started_hosts;
   HostList hosts_without_relay;  // Those whose node server started.
   MessagesByName errors;
   MessagesByName warnings;
@@ -30,6 +31,7 @@ struct LaunchOutcome {
     if (!report.host_id.empty()) host_ids[report.host] = report.host_id;
     node_count += report.error.empty() ? 1 : 0;
     relay_count += report.has_relay ? 1 : 0;
+    if (report.error.empty()) started_hosts.push_back(report.host);
     if (report.error.empty() && !report.has_relay) hosts_without_relay.push_back(report.host);
     if (!report.error.empty()) errors[report.host] = report.error;
     if (!report.warning.empty()) warnings[report.host] = report.warning;
@@ -141,13 +143,18 @@ Result<RemoteStop> stop_tagged_daemons(const SessionDirectory& session, const La
 
 Result<RemoteStart> start_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan,
                                          const std::string& join_address) {
-  const auto save_timeout = [&](std::optional<Duration> value) {
-    return update_launch_record(session, [&](LaunchRecord& record) { record.launch_timeout = value; });
+  const auto save_launch = [&](std::optional<Duration> timeout, const HostList& started_hosts) {
+    return update_launch_record(session, [&](LaunchRecord& record) {
+      record.launch_timeout = timeout;
+      record.started_hosts = started_hosts;
+    });
   };
-  const Status cleared = load_launch_record(session).launch_timeout ? save_timeout(std::nullopt) : Status();
+  const Status cleared =
+      load_launch_record(session).launch_timeout ? save_launch(std::nullopt, {}) : Status();
   Result<LaunchOutcome> outcome = cleared.and_then([&] { return run_launcher(session, plan, join_address); });
   if (!outcome) return forward_error(outcome);
-  if (const Status saved = save_timeout(plan.timeout); !saved) return forward_error(saved);
+  if (const Status saved = save_launch(plan.timeout, outcome->started_hosts); !saved)
+    return forward_error(saved);
   if (!outcome->warnings.empty()) print_diagnostic("warning:" + format_messages(outcome->warnings));
 
   Result<AdminClient> client = AdminClient::connect(session.get_path());

@@ -106,6 +106,12 @@ class SessionShutdown {
     if (!client) return forward_error(client);
     auto daemons = client->get_topology(kProbeTimeout);
     if (!daemons) return forward_error(daemons);
+    const Names started_hosts(record_.started_hosts.begin(), record_.started_hosts.end());
+    for (const DaemonStatus& status : *daemons) {
+      // The roster is an older copy.
+      if (!has_joined(status) && started_hosts.contains(status.identity.name))
+        remnants_[status.identity.name].is_unconfirmed = true;
+    }
     std::erase_if(*daemons, std::not_fn(has_joined));
     if (should_wait)
       std::ignore = wait_until_up(*client, daemons->size(), {.stall_timeout = kReattachTimeout});
