@@ -18,6 +18,7 @@ from tgfs_bench import (
     interfaces,
     interference,
     lagging_rank,
+    large_files,
     load,
     main_job,
     network_faults,
@@ -35,6 +36,7 @@ BENCHMARKS = {
     "listing": main_job.measure_listing,
     "long-selector": main_job.measure_long_selector,
     "tools": file_tools.measure_file_tools,
+    "large-file": large_files.measure_large_file,
     "diagnosis": diagnosis.measure_diagnosis,
     "events": events.measure_events,
     "profile": events.measure_profile,
@@ -72,6 +74,10 @@ def parse_arguments() -> argparse.Namespace:
     network_parser = subparsers.add_parser("network", help=description, description=description)
     cluster_options.add_options(network_parser)
     network_faults.add_options(network_parser)
+    description = large_files.measure_broadcast.__doc__
+    broadcast_parser = subparsers.add_parser("broadcast", help=description, description=description)
+    cluster_options.add_options(broadcast_parser)
+    large_files.add_broadcast_options(broadcast_parser)
     plot_parser = subparsers.add_parser("plot", help="Plot the output of `main` against the node count.")
     plot_parser.add_argument("input", type=Path, help="the saved output of `main`")
     plot_parser.add_argument("output", type=Path, help="the image to write, such as latency.svg")
@@ -94,6 +100,8 @@ def run_benchmark(arguments: argparse.Namespace, node_count: int) -> None:
         figures["floor"] = main_job.run_floor(arguments, workload)
     if arguments.benchmark == "network":
         figures |= network_faults.measure_network_faults(arguments, workload)
+    elif arguments.benchmark == "broadcast":
+        figures |= large_files.measure_broadcast(arguments, workload)
     else:
         with cluster_options.start_cluster(arguments, workload) as client:
             figures |= BENCHMARKS[arguments.benchmark](client, arguments)
@@ -103,7 +111,7 @@ def run_benchmark(arguments: argparse.Namespace, node_count: int) -> None:
 def main() -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))  # Unwinds, and so ends the cluster.
     arguments = parse_arguments()
-    if arguments.benchmark == "network":
+    if arguments.benchmark in ("network", "broadcast"):
         bridged_hosts.enter_namespaces()
     if arguments.benchmark == "workload":
         print(json.dumps(cluster_options.load_workload(arguments, arguments.nodes[0])))

@@ -26,11 +26,11 @@ def enter_namespaces() -> None:
         os.execvpe("unshare", [*unshare, *init, *sys.orig_argv], os.environ | {NAMESPACE_VARIABLE: "1"})
 
 
-def assign_daemons(node_count: int, host_count: int) -> dict[int, list[str]]:
+def assign_daemons(node_count: int, host_count: int, fan_out: int) -> dict[int, list[str]]:
     """Give each host from 1 on an equal share of each level of the tree. Host 1 has a top-level relay."""
     level_sizes = [node_count]
-    while level_sizes[0] > FAN_OUT:
-        level_sizes.insert(0, -(-level_sizes[0] // FAN_OUT))
+    while level_sizes[0] > fan_out:
+        level_sizes.insert(0, -(-level_sizes[0] // fan_out))
     names_by_host = defaultdict(list)
     for level, size in enumerate(level_sizes):
         prefix, base = ("sim", 0) if level == len(level_sizes) - 1 else ("relay", sum(level_sizes[:level]))
@@ -46,9 +46,10 @@ def run_ip_commands(commands: Iterable[str], *prefix: str) -> None:
 class BridgedHosts:
     """Host 0 has the front end. Needs `enter_namespaces`."""
 
-    def __init__(self, cluster: SimulatedCluster, host_count: int) -> None:
+    def __init__(self, cluster: SimulatedCluster, host_count: int, fan_out: int = FAN_OUT) -> None:
         self.cluster = cluster
-        self.names_by_host = assign_daemons(cluster.workload["node_count"], host_count)
+        self.fan_out = fan_out
+        self.names_by_host = assign_daemons(cluster.workload["node_count"], host_count, fan_out)
         run_ip_commands(["link set lo up", "link add br0 type bridge", "link set br0 up"])
         self._namespace_pids: list[int] = []
         for host in range(host_count + 1):
@@ -73,13 +74,21 @@ class BridgedHosts:
         arguments = [*self._get_prefix(host), *map(str, command)]
         subprocess.run(arguments, env=self.cluster.environment, stdout=subprocess.DEVNULL, check=True)
 
-    def start_session(self) -> None:
+    def start_session(self, *further_options: str) -> None:
         cluster = self.cluster
         key_file = cluster.directory / "key"
         key_file.touch(0o600)
         key_file.write_text(secrets.token_hex(32))
         cluster.mount.mkdir()
-        options = ["--workload", cluster.workload_path, "--key-file", key_file]
+        options = [
+            "--workload",
+            cluster.workload_path,
+            "--key-file",
+            key_file,
+            "--fan-out",
+            self.fan_out,
+            *further_options,
+        ]
         front_end_options = ["--front-end-only", "--listen", FRONT_END_ADDRESS, "--mount", cluster.mount]
         self._run_command(0, "tgfs", "up", *options, *front_end_options)
         command = ["tgfsd", "--role", "simulation", *options, "--join", FRONT_END_ADDRESS, "--detach"]
@@ -90,6 +99,21 @@ class BridgedHosts:
         with ThreadPoolExecutor(16) as pool:
             list(pool.map(start_daemons, self.names_by_host))
         cluster.run("status", "--wait", "100s")
+
+    def limit_bandwidth(self, megabits_per_second: int) -> None:
+        """Limit what each host sends to others. With segmentation offload, the bridge is faster than that."""
+        shaper = f"tbf rate {megabits_per_second}mbit burst 256kb limit 16mb".split()
+        for host in range(len(self._namespace_pids)):
+            run_ip_commands(
+                [f"link set {device} gso_max_segs 65535" for device in ("lo", "eth0")],
+                *self._get_prefix(host),
+            )
+            self._run_command(host, "tc", "qdisc", "add", "dev", "eth0", "root", *shaper)
+
+    def count_sent_bytes(self) -> list[int]:
+        """Return what each host has sent to others, with headers."""
+        tables = [Path(f"/proc/{pid}/net/dev").read_text() for pid in self._namespace_pids]
+        return [int(table.partition("eth0:")[2].split()[8]) for table in tables]
 
     @contextlib.contextmanager
     def drop_packets(self, table: str, match: str) -> Iterator[None]:

@@ -137,7 +137,12 @@ class Session(Handle):
         return self._change_name("tgfs_symlink", path, options, prefix=(target,))
 
     def _change_name(
-        self, function_name: str, path: str, options: dict[str, object], *arguments: object, prefix: tuple[str, ...] = ()
+        self,
+        function_name: str,
+        path: str,
+        options: dict[str, object],
+        *arguments: object,
+        prefix: tuple[str, ...] = (),
     ) -> Result | None:
         is_group = bool(options or _SELECTOR.search(path))
         if is_group:
@@ -148,7 +153,9 @@ class Session(Handle):
             text = call_function("tgfs_get_report")
             if not (is_group and text and error.errno in (errno.EIO, errno.ETIMEDOUT)):
                 raise
-            raise (WriteError if error.errno == errno.EIO else WriteTimeoutError)(parse_result(text)) from None
+            raise (WriteError if error.errno == errno.EIO else WriteTimeoutError)(
+                parse_result(text)
+            ) from None
         return parse_result(call_function("tgfs_get_report")) if is_group else None
 
     @contextlib.contextmanager

@@ -85,9 +85,9 @@ Result<ExitStatus> run_mv(client::Session& session, const NameArguments& argumen
   Result<std::string> destination =
       source ? build_group_path(arguments.selection, arguments.destination) : source;
   if (!destination) return forward_error(destination);
-  if (const Result<bool> is_directory = names_directory(session, *destination); !is_directory) {
-    return forward_error(is_directory);
-  } else if (*is_directory) {
+  const Result<bool> is_directory = names_directory(session, *destination);
+  if (!is_directory) return forward_error(is_directory);
+  if (*is_directory) {
     const std::filesystem::path path = *source;
     *destination += '/' + (path.has_filename() ? path : path.parent_path()).filename().string();
   }

@@ -38,7 +38,15 @@ class MemberFile final : public GeneratedFile {
     if (state_.is_truncation_pending) return on_done(ChunkedContent());
     const uint64_t write_count = group_.get_ended_write_count();
     if (std::exchange(read_ahead_write_count_, write_count) != write_count) read_ahead_ = {};
-    if (auto bytes = read_ahead_.take_bytes(offset, size)) return on_done(Chunks{std::move(*bytes)});
+    if (std::optional<Chunks> chunks = read_ahead_.take_bytes(offset, size)) {
+      start_prefetch();
+      return on_done(std::move(*chunks));
+    }
+    if (read_ahead_.awaits_prefetch()) {
+      return waiting_reads_.push_back([=, this](const Status& status) {
+        status ? read(offset, size, on_done) : on_done(forward_error(status));
+      });
+    }
     fetch_range(offset, size, read_ahead_.get_fetch_size(size), std::move(on_done));
   }
 
@@ -181,9 +189,30 @@ class MemberFile final : public GeneratedFile {
       if (!chunks && chunks.error().code == ENOMEM && fetch_size > min_fetch_size) {
         return fetch_range(offset, size, min_fetch_size, on_done);
       }
-      if (chunks) chunks->front() = read_ahead_.store_bytes(offset, size, chunks->front());
-      if (read_ahead_.has_buffer()) group_.get_read_aheads().add_reader({self, &read_ahead_});
+      if (chunks) {
+        chunks = read_ahead_.store_bytes({offset, fetch_size}, size, chunks->front());
+        register_buffer();
+        start_prefetch();
+      }
       on_done(std::move(chunks));
+    });
+  }
+
+  void register_buffer() {
+    if (read_ahead_.has_buffer()) group_.get_read_aheads().add_reader({shared_from_this(), &read_ahead_});
+  }
+
+  // Its failure concerns only the reads that wait for it.
+  void start_prefetch() {
+    const std::optional<ByteRange> range = is_prefetching_ ? std::nullopt : read_ahead_.start_prefetch();
+    if (!range) return;
+    is_prefetching_ = true;
+    read_range(*range, [this, range = *range](const Result<Chunks>& chunks) {
+      is_prefetching_ = false;
+      read_ahead_.finish_prefetch(range, chunks ? chunks->front() : Bytes());
+      register_buffer();
+      const Status status = chunks || chunks.error().code == ENOMEM ? Status() : forward_error(chunks);
+      for (const Callback<void>& resume_read : std::exchange(waiting_reads_, {})) resume_read(status);
     });
   }
 
@@ -314,6 +343,8 @@ class MemberFile final : public GeneratedFile {
   std::unique_ptr<MountWriter> mount_writer_;
   ReadAhead read_ahead_;
   uint64_t read_ahead_write_count_ = 0;  // FileContext::ended_write_count before its fetch.
+  bool is_prefetching_ = false;
+  std::vector<Callback<void>> waiting_reads_;  // For the prefetch.
   WriteState state_;
   bool is_canceled_ = false;
   bool is_complete_ = true;

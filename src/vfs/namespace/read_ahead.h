@@ -1,13 +1,15 @@
-// Read-ahead for a single real file. One operation for many reads saves trips, and its parts cross the levels
-// of the tree in a pipeline.
+// Read-ahead for a single real file. One operation for many reads saves round trips, and the next one runs
+// while the client consumes the bytes of the last.
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <memory>
 #include <optional>
 #include <set>
 
 #include "base/common/bytes.h"
+#include "base/common/file_types.h"
 #include "base/common/time.h"
 
 namespace tgfs {
@@ -15,22 +17,37 @@ namespace tgfs {
 class ReadAhead {
  public:
   // Returns buffered bytes if this read continues the previous one and they are recent.
-  std::optional<Bytes> take_bytes(uint64_t offset, uint64_t size);
+  std::optional<Chunks> take_bytes(uint64_t offset, uint64_t size);
   // Returns how much to fetch for a read of `size` that take_bytes did not serve.
   uint64_t get_fetch_size(uint64_t size) const;
-  // Returns the first `size` bytes of `content`, which was fetched at `offset`, and buffers the others.
-  Bytes store_bytes(uint64_t offset, uint64_t size, Bytes content);
-  bool has_buffer() const { return !buffer_.view.empty(); }
+  // Returns the first `size` bytes of `content`, which was fetched for `range`, and buffers the others.
+  Chunks store_bytes(const ByteRange& range, uint64_t size, Bytes content);
+  // Returns the range to fetch before any read needs it, if the reads are sequential and fast.
+  std::optional<ByteRange> start_prefetch();
+  // Ignores `content` if the reads have left its range since start_prefetch.
+  void finish_prefetch(const ByteRange& range, Bytes content);
+  // Whether the pending prefetch continues the buffered bytes.
+  bool awaits_prefetch() const { return awaits_prefetch_; }
+  bool has_buffer() const { return !buffers_.empty(); }
   void release_expired_buffer();
 
  private:
-  Bytes take_prefix(uint64_t size);
+  struct Buffer {
+    Bytes bytes;
+    TimePoint expiry;
+  };
 
-  Bytes buffer_;  // Starts at `next_offset_`.
+  void append_buffer(const ByteRange& range, Bytes content);
+  Chunks take_prefix(uint64_t size);
+
+  std::deque<Buffer> buffers_;  // They start at `next_offset_`.
+  uint64_t buffered_size_ = 0;
   uint64_t next_offset_ = 0;
   uint64_t sequential_byte_count_ = 0;
-  TimePoint sequence_start_ = std::chrono::steady_clock::now();
-  TimePoint expiry_;
+  TimePoint sequence_start_ = Clock::now();
+  TimePoint sequence_expiry_;
+  bool can_prefetch_ = false;  // The latest fetch did not reach the end of the file.
+  bool awaits_prefetch_ = false;
 };
 
 // The open files that may hold a buffer.

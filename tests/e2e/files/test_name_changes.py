@@ -21,7 +21,7 @@ def session(cluster):
 
 
 def get_error_code(function, *arguments):
-    with pytest.raises(OSError) as caught:  # noqa: PT011
+    with pytest.raises(OSError) as caught:
         function(*arguments)
     return caught.value.errno
 
@@ -62,7 +62,11 @@ def test_reports_name_each_member_without_the_change(cluster, directories, sessi
     with pytest.raises(tgfs.WriteError) as caught:
         session.rename(f"{GROUP}/conf", f"{GROUP}/new")
     report = caught.value.report
-    assert list(map(str, (report.members.ok, report.members.failed, report.missing_nodes))) == ["sim[0,2-6]", "sim1", "sim7"]
+    assert list(map(str, (report.members.ok, report.members.failed, report.missing_nodes))) == [
+        "sim[0,2-6]",
+        "sim1",
+        "sim7",
+    ]
     assert json.loads(session.read_bytes("results/last"))["operation"] == report.operation
     assert get_error_code(os.unlink, cluster.mount / GROUP / "new") == errno.EHOSTUNREACH
     assert (cluster.mount / "results/last").read_text().startswith("partial: 0 of 7 members ok")
@@ -107,7 +111,10 @@ def test_no_change_leaves_a_writable_export(start_cluster, tmp_path):
                     get_error_code(session.rename, f"{directory}/{name}", f"{directory}/new"),
                 }
                 assert codes == {code}, directory
-                assert get_error_code(session.rename, f"{files}/rw/file", f"{directory}/new") in (code, errno.EXDEV)
+                assert get_error_code(session.rename, f"{files}/rw/file", f"{directory}/new") in (
+                    code,
+                    errno.EXDEV,
+                )
             assert get_error_code(session.chmod, f"{files}/rw/relative", 0) == errno.EACCES
             assert get_error_code(session.chmod, f"{files}/rw/root", 0) == errno.EPERM
         assert [(root.stat().st_mode, describe_tree(root)) for root in roots] == initial_state
@@ -122,11 +129,17 @@ def test_no_change_leaves_a_writable_export(start_cluster, tmp_path):
 def test_members_that_share_a_directory_all_succeed(start_cluster, tmp_path):
     (tmp_path / "shared").mkdir()
     cluster = start_cluster(generate_workload(8, 1), "--export", f"rw={tmp_path}/shared:rw")
-    script = """mkdir -p a/b/c; echo one > a/b/file; ln -s ../moved a/b/link; mv a/b/file a/moved; chmod 600 a/moved
+    script = """mkdir -p a/b/c; echo one > a/b/file; ln -s ../moved a/b/link; mv a/b/file a/moved
+                chmod 600 a/moved
                 mv a new; for _ in 1 2 3 4 5; do mv new old; mv old new; done
                 rm -r new/b; tgfs mkdir -p rw/x/y/z; tgfs rm -r rw/x"""
-    subprocess.run(["sh", "-ec", script], cwd=cluster.mount / GROUP, env=cluster.environment, umask=0o22, check=True)
-    assert describe_tree(tmp_path / "shared") == {"new": ("drwxr-xr-x", None), "new/moved": ("-rw-------", b"one\n")}
+    subprocess.run(
+        ["sh", "-ec", script], cwd=cluster.mount / GROUP, env=cluster.environment, umask=0o22, check=True
+    )
+    assert describe_tree(tmp_path / "shared") == {
+        "new": ("drwxr-xr-x", None),
+        "new/moved": ("-rw-------", b"one\n"),
+    }
 
 
 def test_named_group_and_selected_names(cluster, directories, session):

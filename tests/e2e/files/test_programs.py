@@ -83,7 +83,10 @@ COMMANDS = {
         "write(d, b'ab'); ftruncate(d, 1); system('echo job >> $F'); pwritev(d, [b'b'], 0, RWF_APPEND)",
     ): (AS_LOCAL, AS_LOCAL),
     # std::filesystem::copy_file and libuv call fchmod before they write.
-    make_python_command("d = os.open(F, O_WRONLY | O_TRUNC); fstat(d); fchmod(d, 0o600)"): (AS_LOCAL, AS_LOCAL),
+    make_python_command("d = os.open(F, O_WRONLY | O_TRUNC); fstat(d); fchmod(d, 0o600)"): (
+        AS_LOCAL,
+        AS_LOCAL,
+    ),
     make_descriptor_command("O_WRONLY", "ftruncate(d, 0); fchmod(d, 0o600)"): (REFUSED, AS_LOCAL),
     make_python_command(
         "d = os.open(F, O_WRONLY | O_TRUNC)\ntry: fchmod(d, 0o600)\n"

@@ -1,4 +1,4 @@
-"""`tgfs cp -r`, `tgfs cp --gather`, and digests of large files."""
+"""`tgfs cp -r`, `tgfs cp --gather`, and the transfers and digests of large files."""
 
 import json
 import os
@@ -8,6 +8,7 @@ import subprocess
 
 import pytest
 
+import tgfs
 from tgfs_testing.exports import describe_tree
 
 
@@ -16,7 +17,11 @@ def source(tmp_path):
     root = tmp_path / "work/source"
     (root / "a/@b/empty").mkdir(parents=True)
     (root / "private").mkdir(mode=0o700)
-    contents = {"a/@b/@all": b"text", "a/line\nbreak": b"", "large": random.Random(1).randbytes((4 << 20) + 1)}
+    contents = {
+        "a/@b/@all": b"text",
+        "a/line\nbreak": b"",
+        "large": random.Random(1).randbytes((4 << 20) + 1),
+    }
     for name, content in contents.items():
         (root / name).write_bytes(content)
     (root / "large").chmod(0o700)
@@ -74,7 +79,9 @@ def test_gather_copies_each_node_into_its_own_directory(cluster, directories, so
 
 def test_progress_bar_is_drawn_on_a_terminal_and_erased(cluster, source):
     controller, terminal = pty.openpty()
-    subprocess.run([cluster.program, "cp", "-r", source, "rw"], env=cluster.environment, stderr=terminal, check=True)
+    subprocess.run(
+        [cluster.program, "cp", "-r", source, "rw"], env=cluster.environment, stderr=terminal, check=True
+    )
     os.write(terminal, b"end")
     output = b""
     while not output.endswith(b"end"):
@@ -91,6 +98,51 @@ def test_digests_compare_files_above_the_read_limit(cluster, directories):
             os.pwrite(file.fileno(), b"b" if path.name == "sim1" else b"a", 70 << 20)
     assert cluster.run("diff", "-q", "-w", "sim[0-2]", "ro/large").stdout == "differs: sim1 (1 of 3)\n"
     directories.write_files("empty", "")
-    result = json.loads(cluster.run("read", "nodes/@all:filter=digest:format=json/files/ro/empty").stdout)["result"]
+    result = json.loads(cluster.run("read", "nodes/@all:filter=digest:format=json/files/ro/empty").stdout)[
+        "result"
+    ]
     # The XXH128 of no bytes.
     assert result == [{"count": 8, "members": "sim[0-7]", "content": "99aa06d3014798d86001c324468d497f 0\n"}]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_read_ahead_returns_each_byte_and_each_write(cluster, directories, seed):
+    generator = random.Random(seed)
+    content = bytearray(generator.randbytes(30 << 20))
+    (directories.paths[0] / "large").write_bytes(content)
+    path = "nodes/sim0/files/rw/large"
+    with tgfs.Session(cluster.session_directory) as session, session.open_file(path) as reader:
+        offset = 0
+        while data := reader.read_range(offset, generator.choice([100_001, 1 << 20, 1 << 20, 2_500_000])):
+            is_equal = data == content[offset : offset + len(data)]
+            assert is_equal, offset
+            offset += len(data)
+            step = generator.choices(["read", "write", "append", "seek"], weights=[30, 2, 2, 1])[0]
+            if step == "write":
+                start = min(offset + generator.randrange(6 << 20), len(content))
+                content[start : start + 8] = new_data = generator.randbytes(8)
+                with session.open_file(path, os.O_WRONLY) as writer:
+                    writer.write_bytes(new_data, start)
+            elif step == "append":
+                content += b"appended"
+                with (directories.paths[0] / "large").open("ab") as file:
+                    file.write(b"appended")
+            elif step == "seek":
+                offset = max(offset - generator.randrange(4 << 20), 0)
+    assert offset == len(content)
+
+
+def test_shared_upload_keeps_the_old_file_without_every_part(cluster, directories):
+    directories.write_files("file", "old")
+    header = b"6 644 17\n"
+    with tgfs.Session(cluster.session_directory) as session:
+        first = session.open("nodes/@sim[0-1]/upload/rw/file", os.O_RDWR)
+        second = session.open("nodes/@sim0/upload/rw/file", os.O_RDWR)
+        first.write(header + b"ab")
+        second.write(header)
+        second.write(b"cd", len(header) + 2)
+        second.close()
+        assert directories.read_files("file")[:2] == [b"old", b"old"]
+        with pytest.raises(tgfs.WriteError, match="sim1"):
+            first.write(b"ef", len(header) + 4)
+    assert directories.read_files("file")[:2] == [b"abcdef", b"old"]

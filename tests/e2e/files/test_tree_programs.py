@@ -1,4 +1,4 @@
-"""A program that changes names through the mount does on each member what it does locally, or loses nothing."""
+"""A program that changes names on the mount does on each member what it does locally, or loses nothing."""
 
 import os
 import shlex
@@ -16,7 +16,9 @@ NODES = ("sim0", "sim1")
 # The members differ in their contents, in their names and in one mode.
 SETUP_SCRIPT = """
 mkdir -p tree/sub/deep tree/$1 empty kept linked/sub
-for file in conf other secret tree/a tree/sub/b tree/sub/only-$1 tree/$1/c kept/data; do echo "$file of $1" > $file; done
+for file in conf other secret tree/a tree/sub/b tree/sub/only-$1 tree/$1/c kept/data; do
+  echo "$file of $1" > $file
+done
 ln -s ../kept linked/directory
 ln -s ../other linked/file
 if [ $1 = sim1 ]; then chmod 600 secret; mkdir mixed; else echo file > mixed; fi
@@ -54,7 +56,10 @@ COMMANDS = {
     "mv $D/tree/sub/b $D/kept/b": (AS_LOCAL, AS_LOCAL),
     "mv $D/tree/sub/only-sim0 $D/conf": (REFUSED, AS_LOCAL),
     "mv $D/conf $D/tree/sim0/": (REFUSED, AS_LOCAL),
-    "cd $D/tree && mv ../tree ../moved && mkdir ../tree && echo new > ../tree/a && rm a": (AS_LOCAL, AS_LOCAL),
+    "cd $D/tree && mv ../tree ../moved && mkdir ../tree && echo new > ../tree/a && rm a": (
+        AS_LOCAL,
+        AS_LOCAL,
+    ),
     "cp source/file copy && mv copy $D/conf": (AS_LOCAL, AS_LOCAL),
     "cp -a source copy && mv copy $D/new": (AS_LOCAL, AS_LOCAL),
     "cp -r source $D/": (AS_LOCAL, AS_LOCAL),
@@ -85,16 +90,19 @@ COMMANDS = {
     "mv $D/conf copy": (REFUSED, AS_LOCAL),
     "mv $D/kept copy": (REFUSED, AS_LOCAL),
     # Editors: in place, by renaming a new file, and by renaming the old one.
-    make_python_command("t = open(D + '/conf').read(); f = open(D + '/conf', 'w'); f.write(t + 'x'); f.close()"): (
+    make_python_command(
+        "t = open(D + '/conf').read(); f = open(D + '/conf', 'w'); f.write(t + 'x'); f.close()"
+    ): (
         REFUSED,
         AS_LOCAL,
     ),
     make_python_command(
-        "t = open(D + '/conf').read(); f = open(D + '/t', 'w'); f.write('x' + t); f.close(); os.rename(D + '/t', D + '/conf')"
+        "t = open(D + '/conf').read(); f = open(D + '/t', 'w'); f.write('x' + t); f.close();"
+        " os.rename(D + '/t', D + '/conf')"
     ): (REFUSED, AS_LOCAL),
     make_python_command(
-        "t = open(D + '/conf').read(); os.rename(D + '/conf', D + '/t'); f = open(D + '/conf', 'w'); f.write('x' + t);"
-        " f.close(); os.unlink(D + '/t')"
+        "t = open(D + '/conf').read(); os.rename(D + '/conf', D + '/t'); f = open(D + '/conf', 'w');"
+        " f.write('x' + t); f.close(); os.unlink(D + '/t')"
     ): (REFUSED, AS_LOCAL),
     # The source is a member of the destination.
     "mv $M/conf $D/conf": (REFUSED, None),
@@ -107,7 +115,9 @@ def test_programs_behave_as_on_local_trees_or_lose_nothing(start_cluster, tmp_pa
     for node in NODES:
         (tmp_path / "initial" / node).mkdir(parents=True)
         (tmp_path / node).mkdir()
-        subprocess.run(["sh", "-ec", SETUP_SCRIPT, "sh", node], cwd=tmp_path / "initial" / node, umask=0o22, check=True)
+        subprocess.run(
+            ["sh", "-ec", SETUP_SCRIPT, "sh", node], cwd=tmp_path / "initial" / node, umask=0o22, check=True
+        )
     work_directory = tmp_path / "work"
     (work_directory / "source/sub").mkdir(parents=True)
     for name, mode in {"file": 0o640, "sub/program": 0o755}.items():
@@ -126,7 +136,12 @@ def test_programs_behave_as_on_local_trees_or_lose_nothing(start_cluster, tmp_pa
         environment = os.environ | {"D": str(target), "M": str(cluster.mount / "nodes/sim0/files/data")}
         script = f"rm -rf copy; set -f; {command}"
         return subprocess.run(
-            ["bash", "-c", script], env=environment, cwd=work_directory, umask=0o22, capture_output=True, check=False
+            ["bash", "-c", script],
+            env=environment,
+            cwd=work_directory,
+            umask=0o22,
+            capture_output=True,
+            check=False,
         )
 
     def run_locally(command, node):
@@ -138,7 +153,9 @@ def test_programs_behave_as_on_local_trees_or_lose_nothing(start_cluster, tmp_pa
             reset_tree(tmp_path / node, node)
         process = run_command(command, cluster.mount / directory / "files/data")
         trees = {node: describe_tree(tmp_path / node) for node in nodes}
-        if "$M" not in command and all((process.returncode, trees[node]) == run_locally(command, node) for node in nodes):
+        if "$M" not in command and all(
+            (process.returncode, trees[node]) == run_locally(command, node) for node in nodes
+        ):
             return AS_LOCAL
         # A refused program may leave new files.
         if (process.returncode != 0 or process.stderr) and all(
@@ -149,5 +166,7 @@ def test_programs_behave_as_on_local_trees_or_lose_nothing(start_cluster, tmp_pa
 
     expected = {command: outcomes[0 if "@" in directory else 1] for command, outcomes in COMMANDS.items()}
     actual = {command: outcome and find_outcome(command) for command, outcome in expected.items()}
-    differences = [f"{command}: {actual[command]}" for command in expected if actual[command] != expected[command]]
+    differences = [
+        f"{command}: {actual[command]}" for command in expected if actual[command] != expected[command]
+    ]
     assert not differences, "\n".join(differences)

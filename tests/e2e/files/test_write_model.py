@@ -1,4 +1,4 @@
-"""Compares seeded random writes, commits, replacements, reads and changes of names with a model of the nodes' disks."""
+"""Compares seeded random writes, commits, reads and changes of names with a model of the nodes' disks."""
 
 import contextlib
 import errno
@@ -322,7 +322,7 @@ def test_disks_match_the_model(start_cluster, tmp_path, seed):
 
 
 def remove_tree(path):
-    (shutil.rmtree if os.path.isdir(path) else os.unlink)(path)  # noqa: PTH112
+    (shutil.rmtree if os.path.isdir(path) else os.unlink)(path)
 
 
 def get_error_code(function, *arguments):
@@ -375,7 +375,9 @@ class NameRun(ModelRun):
         return "no work" if has_no_work else "failure" if error_code else "change"
 
     def change_name(self):
-        name = self.generator.choice(["mkdir", "makedirs", "rmdir", "unlink", "rmtree", "rename", "rename", "chmod"])
+        name = self.generator.choice(
+            ["mkdir", "makedirs", "rmdir", "unlink", "rmtree", "rename", "rename", "chmod"]
+        )
         function = remove_tree if name == "rmtree" else getattr(os, name)
         paths = [self.generate_path() for _ in range(2 if name == "rename" else 1)]
         if len(set(paths)) < len(paths):
@@ -387,7 +389,9 @@ class NameRun(ModelRun):
         has_parent = any((self.root / node / paths[0]).parent.is_dir() for node in nodes - self.dead_nodes)
         if is_on_mount and name == "mkdir" and has_parent:
             function = os.makedirs
-        outcomes = {node: self.predict_outcome(node, function, paths, arguments) for node in nodes - self.dead_nodes}
+        outcomes = {
+            node: self.predict_outcome(node, function, paths, arguments) for node in nodes - self.dead_nodes
+        }
         print(f"  {name} {paths} {kind} mount={is_on_mount}: {outcomes}")
         with contextlib.ExitStack() as stack:
             options = ":format=json" + (":quorum=1" if kind == "quorum" else "")
@@ -400,7 +404,9 @@ class NameRun(ModelRun):
                 # The mount remembers which members a thread has looked up.
                 with ThreadPoolExecutor() as executor:
                     mount_paths = [self.cluster.mount / path for path in targets]
-                    error_code = executor.submit(get_error_code, getattr(os, name), *mount_paths, *arguments).result()
+                    error_code = executor.submit(
+                        get_error_code, getattr(os, name), *mount_paths, *arguments
+                    ).result()
             else:
                 error_code = get_error_code(getattr(self.session, name), *targets, *arguments)
         has_report = self.list_reports() != old_reports
@@ -414,7 +420,11 @@ class NameRun(ModelRun):
             assert is_on_mount
             assert changed_nodes != nodes or len({self.describe_paths(node, paths) for node in nodes}) > 1
             ok_nodes = set()
-        elif is_on_mount and name == "chmod" and len({self.describe_paths(node, paths) for node in changed_nodes}) > 1:
+        elif (
+            is_on_mount
+            and name == "chmod"
+            and len({self.describe_paths(node, paths) for node in changed_nodes}) > 1
+        ):
             ok_nodes = set(tgfs.NameSet(json.loads(report)["members"]["ok"]))
             assert ok_nodes <= able_nodes
             assert ok_nodes in (nodes, set()) or kind == "quorum"
