@@ -121,3 +121,35 @@ states during the verdict, gave 3.9 and 3.8 s. That is not used, because an exte
 | Text at 160,000 nodes: 1.5x | Missed: 1.6x. In seven alternating runs, S, W and F cut only the tail: 245-371 ms (median 272) against 233-628 (266) | P, R, S, W, F | 89-156, 79-129, 45-100, 99-199, 197-231 of CPU time, from 159-232 |
 | First read at 160,000 nodes: 1.3x | Missed: 2.8x | More attachments; reads during the launch | 3.6x; 1.26x |
 | Diagnosis at 160,000 nodes: 5 s | Met: 4.1-4.5 s | No copies; also overlapped reads | 4.1-4.5; 3.8-3.9 |
+
+## Labels in vectors, and Python's sets
+
+At 5,120,000 members the front end's profile was 7 ns a member: 2.3 to sort, 1.6 to print, 1.0 to copy the text into the mount's slot, 0.9 to translate the
+labels, and 0.9 to unpack and count them. Each level of relays took 3 ns more, one label at a time, which is 3 ms in each of the five top relays of 160,000 nodes.
+Both now translate 32 labels with a few AVX2 shuffles, and relays pack eight at a time. `tgfs_filter_stages --content-bytes 64`, three alternating runs on one core of a loaded machine, in us:
+
+| | before | after |
+| --- | --- | --- |
+| An upper relay's merge of 25,600 labels | 78, 81, 99 | 58, 47, 44 |
+| A lower relay's, which is unchanged | 12.6, 12.8, 16.4 | 16.9, 17.0, 13.0 |
+| The front end's collection of 512,000 | 851, 832, 994 | 756, 535, 545 |
+| Its rendering, which is unchanged | 2,213, 2,362, 2,587 | 2,851, 2,592, 2,253 |
+
+The sort is two dependent stores a member, and runs on eight cores. A compress instruction for each label would take as long at 40 labels.
+
+Python's `NameSet` built a `dict` of all ranks for `len`, `in` or an iteration. It now keeps the library's array, and long sets bypass `json.loads`. The client's CPU time in ms for
+512,000 ranks in 40 classes, medians of nine, one run each; the machine was more loaded in the first, as `read_bytes` shows:
+
+| | `read_bytes` | `read().classes` | and `len` of each | and one `in` each | and a sum over all |
+| --- | --- | --- | --- | --- | --- |
+| Before | 4.5 | 10.8 | 121 | 119 | 124 |
+| After | 1.6 | 2.8 | 13.0 | 13.5 | 18.7 |
+
+## What is left of `find`, and of the first read
+
+`find` in a job of 512 ranks takes 390-510 ms on four loaded cores, since [pruning](pruning.md). Each rank costs four requests to the mount, about 0.3 ms, and two round trips, 0.5 ms:
+an open, which checks for a second claim, and the listing. Carrying the listing in the open would save a third. Only a listing that is older than its `opendir` would save more.
+
+At 3,000 nodes on four cores, the first read after a launch took 82 and 90 ms, and later ones 49-87. A node server spends 70-76 us on it instead of 39-51, with one page fault; the
+front end and the relays add little. The difference is the walk of the path, which a later open takes from the node's cache: an open with a new selector costs 67 us too. Its profile is flat.
+The claims' `std::set`, a tenth of the difference, is now a vector. At 160,000 nodes the ratio was not measured again.

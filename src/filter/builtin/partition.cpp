@@ -4,7 +4,9 @@
 #include <array>
 #include <cstring>
 #include <numeric>
+
 #include "base/sets/range_lists.h"
+#include "filter/builtin/byte_translation.h"
 
 namespace tgfs {
 namespace {
@@ -77,13 +79,13 @@ std::vector<LabelSummary> summarize_slices(const EncodedLabels& labels, std::vec
 
 void store_slices(const EncodedLabels& labels, std::span<const LabelSlice> slices,
                   std::span<const uint32_t> translation, uint8_t* array) {
-  std::array<uint8_t, UINT8_MAX + 1> elements{};
+  ByteTable elements{};
   std::ranges::transform(translation, elements.begin(),
                          [](uint32_t label) { return static_cast<uint8_t>(label - 1); });
   UnpackBuffer buffer;
   for (const LabelSlice& slice : slices) {
-    std::ranges::transform(unpack_bytes(labels, slice.position, slice.count, buffer),
-                           array + slice.first_index, [&elements](uint8_t label) { return elements[label]; });
+    translate_bytes(unpack_bytes(labels, slice.position, slice.count, buffer), elements, translation.size(),
+                    array + slice.first_index);
   }
 }
 
