@@ -43,7 +43,6 @@ AdmissionRequest GroupManager::make_admission_request(const Path& path, bool is_
 }
 
 void GroupManager::submit_open(const Path& path, Callback<SharedOpen> on_done) {
-  write_pacer_.record_read(path);
   OpenBatches::Call call{.admission = make_admission_request(path, /*is_lookup=*/false),
                          .request = path,
                          .on_done = std::move(on_done)};
@@ -106,7 +105,6 @@ void GroupManager::finish_batched_open(const Result<SharedOpen>& open, const Ope
 
 void GroupManager::submit_read(const Path& path, ReadCall read, const std::optional<SharedCall>& shared_call,
                                Callback<Report> on_done) {
-  write_pacer_.record_read(path);
   const ReadParameters& parameters = read.parameters;
   const Membership& membership = *parameters.membership;
   ReadBatches::Call call{.admission = {path.options.client_id, read.call_time, path.options.timeout,

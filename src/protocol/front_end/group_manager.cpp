@@ -103,7 +103,6 @@ GroupManager::GroupManager(Environment& environment, Coordinator& coordinator,
       shared_reads_(coordinator),
       queues_(coordinator, shared_reads_),
       write_window_(coordinator, resources_.budget),
-      write_pacer_(coordinator, limits),
       first_reads_(coordinator, resources_) {
   coordinator.set_notice_handler([this](const EventNotice& notice) {
     for (auto& [handle, subscription] : subscriptions_) subscription.handle_notice(notice);
@@ -620,7 +619,7 @@ void GroupManager::write_group(GroupHandle handle, WriteRequest request, Callbac
         const auto found = handles_.find(handle);
         const bool is_canceled =
             found != handles_.end() && found->second.cancellation_count != cancellation_count;
-        start_write(coordinator_, write_pacer_, membership, std::move(write),
+        start_write(coordinator_, membership, std::move(write),
                     is_canceled ? coordinator_.compute_deadlines({}) : deadlines,
                     [this, leave_queue, leave_window, format, on_done](uint64_t operation,
                                                                        const Accounting& accounting) {

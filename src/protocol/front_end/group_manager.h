@@ -154,7 +154,6 @@ class GroupManager final : public GroupService {
   SharedTrips<Report> shared_reads_;
   OperationQueues queues_;
   WriteWindow write_window_;
-  WritePacer write_pacer_;
   FirstReads first_reads_;
   std::map<GroupHandle, OpenHandle> handles_;
   std::map<GroupHandle, EventSubscription> subscriptions_;

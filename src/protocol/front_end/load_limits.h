@@ -1,4 +1,4 @@
-// The thresholds of a front end's admission, pruning and pacing. The deterministic simulator lowers them, so
+// The thresholds of a front end's admission and pruning. The deterministic simulator lowers them, so
 // that its small sessions take the paths of large ones.
 #pragma once
 
@@ -13,9 +13,6 @@ struct LoadLimits {
   uint64_t max_small_node_count = 128;
   // Up to this many nodes, one level of the tree asks them all, so an open is not pruned.
   uint64_t max_unpruned_node_count = 32;
-  // A write is paced only from this size, which no `ctl` command has, and from this size times its nodes.
-  uint64_t min_paced_write_bytes = 8 << 10;
-  uint64_t min_paced_volume = 32 << 20;
 };
 
 }  // namespace tgfs

@@ -482,7 +482,12 @@ GatherId Coordinator::start_exchange(Exchange exchange) {
   if (targets.empty()) {
     results_.push_back({.id = id, .is_last = true});
   } else {
-    const Operation operation{session_, exchange.operation_number, std::move(exchange.body)};
+    const double node_fraction = static_cast<double>(targets.size()) /
+                                 static_cast<double>(std::max(targets.size(), roster_.get_nodes().size()));
+    const Duration write_pause =
+        write_pauses_.begin_operation(id, {exchange.body, node_fraction, exchange.deadlines.end}, get_time());
+    environment_.pause_background_messages(get_time() + write_pause);
+    const Operation operation{session_, exchange.operation_number, std::move(exchange.body), write_pause};
     // The gather keeps this route, so a retry cannot reach a node server that has replaced the first target.
     GatherRequest request{.operation = encode_value(operation),
                           .route = route_,
@@ -545,6 +550,7 @@ void Coordinator::cancel_exchange(GatherId id) {
   if (entry.empty()) return;
   cancel_timer(entry.mapped()->deadline_timer);
   stragglers_.erase(id);
+  write_pauses_.end_operation(id, get_time());
   router_.cancel_gather(id);
 }
 

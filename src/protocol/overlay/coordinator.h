@@ -14,6 +14,7 @@
 #include "protocol/overlay/roster_saver.h"
 #include "protocol/overlay/router.h"
 #include "protocol/overlay/tree_plan.h"
+#include "protocol/overlay/write_pauses.h"
 
 namespace tgfs {
 
@@ -189,6 +190,7 @@ class Coordinator final : public StateMachine {
   SessionState session_;
   Router router_;
   FailureDetector detector_;
+  WritePauses write_pauses_;
   std::map<GatherId, Stragglers> stragglers_;  // Of the exchanges that have any.
   RangeSet checked_nodes_;                     // The targets of the pending health checks.
   TimePoint recheck_time_;

@@ -259,8 +259,9 @@ struct Operation {
   SessionState session;
   uint64_t number = 0;
   OperationBody body;
+  Duration write_pause{};  // For how long each relay then forwards no large write. See WritePauses.
 
-  TGFS_FIELDS(session, number, body)
+  TGFS_FIELDS(session, number, body, write_pause)
 };
 
 }  // namespace tgfs

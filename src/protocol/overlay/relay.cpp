@@ -61,6 +61,7 @@ void Relay::handle_request(LinkId link, Request& request, Operation& operation) 
   (*memory)->force_size(held_bytes);
 
   const TimePoint now = get_environment().get_time();
+  get_environment().pause_background_messages(now + operation.write_pause);
   const GatherId gather = next_gather_++;
   ForwardedRequest& forwarded = requests_[gather];
   forwarded = {.link = link,

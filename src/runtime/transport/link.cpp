@@ -14,7 +14,7 @@ namespace tgfs {
 namespace {
 
 // Bounds how long the bulk messages of all links keep the event loop from other work.
-constexpr int kMaxChunksPerEvent = 2;
+constexpr int kMaxChunksPerEvent = 4;
 
 using OffsetBytes = std::array<char, sizeof(uint64_t)>;
 constexpr size_t kFrameOverheadBytes = 2 * kFrameHeaderBytes + sizeof(OffsetBytes);
@@ -54,47 +54,73 @@ bool Link::admit_message(std::string_view message) {
 }
 
 void Link::send_message(std::string_view message) {
-  if (admit_message(message)) send_frame(FrameType::kMessage, message);
-}
-
-void Link::send_bulk_message(std::string_view message) {
   if (!admit_message(message)) return;
-  const auto header = encode_frame_header(message.size());
-  queue_bytes(bulk_queue_, {header.data(), header.size()});
-  queue_bytes(bulk_queue_, message);
-}
-
-// A chunk fills one record.
-void Link::send_bulk_chunk() {
-  constexpr size_t kMaxChunkBytes = kMaxPlaintextBytes - kFrameOverheadBytes;
-  std::string chunk;
-  chunk.reserve(kMaxChunkBytes);
-  while (!bulk_queue_.empty() && chunk.size() < kMaxChunkBytes) {
-    std::string_view& data = bulk_queue_.front().view;
-    const std::string_view part = data.substr(0, kMaxChunkBytes - chunk.size());
-    chunk += part;
-    data.remove_prefix(part.size());
-    if (data.empty()) bulk_queue_.pop_front();
-  }
-  queued_byte_count_ -= chunk.size();
-  send_frame(FrameType::kBulkChunk, chunk);
-  has_flushed_bytes_ |= send_queue_.empty();
-}
-
-void Link::send_frame(FrameType type, std::string_view message) {
   // The header shares a record with the start of the message. A larger buffer on the stack would move
   // libssl's frames to cold pages.
   absl::FixedArray<char, 1024> record(
       std::min(announcement_.size() + kFrameOverheadBytes + message.size(), kMaxPlaintextBytes));
-  char* end = std::ranges::copy(announcement_, record.begin()).out;
-  announcement_.clear();
-  const uint64_t receive_offset = stream_ ? stream_->get_socket().get_receive_offset() : 0;
-  end = std::ranges::copy(encode_frame_header(sizeof(OffsetBytes), FrameType::kReceiveOffset), end).out;
-  end = std::ranges::copy(std::bit_cast<OffsetBytes>(htole64(receive_offset)), end).out;
-  end = std::ranges::copy(encode_frame_header(message.size(), type), end).out;
+  char* const end = write_headers(record.data(), FrameType::kMessage, message.size());
   const size_t copied_size = message.copy(end, record.end() - end);
   send_bytes({record.data(), record.size()});
   send_bytes(message.substr(copied_size));
+}
+
+char* Link::write_headers(char* output, FrameType type, size_t size) {
+  output = std::ranges::copy(announcement_, output).out;
+  announcement_.clear();
+  const uint64_t receive_offset = stream_ ? stream_->get_socket().get_receive_offset() : 0;
+  output = std::ranges::copy(encode_frame_header(sizeof(OffsetBytes), FrameType::kReceiveOffset), output).out;
+  output = std::ranges::copy(std::bit_cast<OffsetBytes>(htole64(receive_offset)), output).out;
+  return std::ranges::copy(encode_frame_header(size, type), output).out;
+}
+
+void Link::send_bulk_message(std::string_view message) {
+  if (!admit_message(message)) return;
+  is_background_ = false;
+  queue_bulk_message({}, message);
+}
+
+// A request belongs to an admitted operation, and so has no replacement.
+void Link::send_background_message(std::string_view head, std::string_view payload) {
+  if (!is_open_ || is_finishing_output_) return;
+  if (const Status status = check_message_size(head.size() + payload.size()); !status)
+    return schedule_failure(status.error());
+  is_background_ = true;
+  queue_bulk_message(head, payload);
+}
+
+void Link::queue_bulk_message(std::string_view head, std::string_view payload) {
+  const auto header = encode_frame_header(head.size() + payload.size());
+  queue_bytes(bulk_queue_, std::string(header.data(), header.size()).append(head));
+  queue_bytes(bulk_queue_, payload);
+}
+
+bool Link::send_background_burst() {
+  if (!is_open_ || !has_background_output()) return false;
+  send_bulk_chunks();
+  return send_queue_.empty() && !bulk_queue_.empty();
+}
+
+// A chunk fills one record. The send queue is empty, so all queued bytes are those of bulk messages.
+void Link::send_bulk_chunks() {
+  std::array<char, kMaxPlaintextBytes> record;
+  for (int count = 1; count <= kMaxChunksPerEvent && send_queue_.empty() && !bulk_queue_.empty(); ++count) {
+    const size_t chunk_size =
+        std::min<uint64_t>(queued_byte_count_, record.size() - kFrameOverheadBytes - announcement_.size());
+    char* end = write_headers(record.data(), FrameType::kBulkChunk, chunk_size);
+    for (const char* const chunk_end = end + chunk_size; end != chunk_end;) {
+      std::string_view& data = bulk_queue_.front().view;
+      const size_t size = data.copy(end, chunk_end - end);
+      end += size;
+      data.remove_prefix(size);
+      if (data.empty()) bulk_queue_.pop_front();
+    }
+    queued_byte_count_ -= chunk_size;
+    stream_->get_socket().set_more_output(count < kMaxChunksPerEvent && !bulk_queue_.empty());
+    send_bytes({record.data(), end});
+    has_flushed_bytes_ |= send_queue_.empty();
+  }
+  stream_->get_socket().set_more_output(false);
 }
 
 void Link::finish_output() {
@@ -210,9 +236,10 @@ void Link::flush_queue() {
     if (!data.empty()) break;
     send_queue_.pop_front();
   }
-  for (int count = 0; count < kMaxChunksPerEvent && send_queue_.empty() && !bulk_queue_.empty(); ++count)
-    send_bulk_chunk();
-  watch_->set_interest(true, has_queued_bytes());
+  const bool is_background = has_background_output();
+  if (is_background && send_queue_.empty()) observer_.handle_background_output(id_);
+  if (!is_background && !bulk_queue_.empty()) send_bulk_chunks();
+  watch_->set_interest(true, is_background ? !send_queue_.empty() : has_queued_bytes());
   if (is_finishing_output_ && !has_queued_bytes()) shutdown(stream_->get_descriptor(), SHUT_WR);
 }
 

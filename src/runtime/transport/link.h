@@ -24,6 +24,9 @@ class LinkObserver {
   virtual void handle_message(LinkId id, std::string_view message) = 0;
   // The input ends within a message.
   virtual void handle_partial_message(LinkId id) = 0;
+  // The link awaits a call of `send_background_burst`. Unlike the others, this call can come from inside a
+  // call to the link.
+  virtual void handle_background_output(LinkId id) = 0;
   // The last call. The link is closed.
   virtual void handle_failure(LinkId id, const Error& error) = 0;
 };
@@ -45,9 +48,12 @@ class Link : public std::enable_shared_from_this<Link> {
 
   // `stream` has completed its handshake. Until this call, messages are queued.
   void attach_stream(TlsStream stream);
-  // These two are as in Environment.
+  // These three are as in Environment.
   void send_message(std::string_view message);
   void send_bulk_message(std::string_view message);
+  void send_background_message(std::string_view head, std::string_view payload);
+  // Returns whether the link awaits another such call.
+  bool send_background_burst();
   // Sends the end of the stream after the queued messages. The link fails when the peer then closes it.
   void finish_output();
   // Reports `error` to the observer from the event loop.
@@ -85,8 +91,13 @@ class Link : public std::enable_shared_from_this<Link> {
   void deliver_messages(FrameDecoder& decoder, std::string_view input);
   // Returns false if `message` has been refused or replaced instead.
   bool admit_message(std::string_view message);
-  void send_frame(FrameType type, std::string_view message);
-  void send_bulk_chunk();
+  // Writes the frames that precede a message of `size` bytes, and its header. Returns their end.
+  char* write_headers(char* output, FrameType type, size_t size);
+  void queue_bulk_message(std::string_view head, std::string_view payload);
+  bool has_background_output() const {
+    return is_background_ && !is_finishing_output_ && !bulk_queue_.empty();
+  }
+  void send_bulk_chunks();
   void queue_bytes(std::list<Bytes>& queue, std::string_view data);
   bool has_queued_bytes() const { return queued_byte_count_ != 0; }
   // Returns the part of `data` that the socket did not take.
@@ -115,6 +126,7 @@ class Link : public std::enable_shared_from_this<Link> {
   bool has_flushed_bytes_ = false;  // Since the start of `stall_timer_`.
   std::string address_;
   std::list<Bytes> bulk_queue_;  // Frames that are not yet part of a chunk.
+  bool is_background_ = false;   // The last of those frames is a background message.
   std::unique_ptr<FrameDecoder> bulk_decoder_;
   std::optional<StreamRepair> repair_;
   std::string datagram_address_;  // The peer's.

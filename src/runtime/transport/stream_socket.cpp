@@ -57,11 +57,11 @@ void StreamSocket::attach_to(SSL* connection) {
 }
 
 ssize_t StreamSocket::send_bytes(std::string_view data) {
-  const ssize_t size = send(descriptor_.get(), data.data(), data.size(), 0);
+  const ssize_t size = send(descriptor_.get(), data.data(), data.size(), has_more_output_ ? MSG_MORE : 0);
   if (size <= 0) return size;
   send_offset_ += size;
   output_.append(data.data(), size);
-  if (output_.size() >= kMinTrimmedBytes)
+  if (output_.size() >= kMinTrimmedBytes && !has_more_output_)
     trim_output(std::min<uint64_t>(send_offset_ - get_acknowledged_offset(), kMaxCopiedBytes));
   return size;
 }

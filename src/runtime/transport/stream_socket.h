@@ -28,6 +28,8 @@ class StreamSocket {
   // As send and recv. OpenSSL's own BIO calls write and read, whose file checks take further cache misses.
   ssize_t send_bytes(std::string_view data);
   ssize_t receive_bytes(char* data, size_t size);
+  // While this is set, the kernel collects the output into full segments, each of which wakes the peer once.
+  void set_more_output(bool has_more_output) { has_more_output_ = has_more_output; }
 
   uint64_t get_send_offset() const { return send_offset_; }
   uint64_t get_receive_offset() const { return receive_offset_; }
@@ -47,6 +49,7 @@ class StreamSocket {
   void trim_output(uint64_t size);
 
   FileDescriptor descriptor_;
+  bool has_more_output_ = false;
   uint64_t send_offset_ = 0;
   uint64_t receive_offset_ = 0;
   uint64_t duplicate_size_ = 0;  // Of the inserted input that has not arrived on the socket.

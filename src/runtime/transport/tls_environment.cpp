@@ -9,6 +9,7 @@
 #include <csignal>
 
 #include "base/common/event_log.h"
+#include "runtime/transport/background_sender.h"
 #include "runtime/transport/connector.h"
 #include "runtime/transport/datagram_socket.h"
 #include "runtime/transport/host_prober.h"
@@ -129,6 +130,15 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver, pr
     }
   }
 
+  void send_background_message(LinkId id, std::string_view head, std::string_view payload) override {
+    if (Link* link = find_link(id)) {
+      link->send_background_message(head, payload);
+      repair_.record_output(*link);
+    }
+  }
+
+  void pause_background_messages(TimePoint end) override { background_sender_.pause_until(end); }
+
   void begin_response_wait(LinkId id) override {
     if (const Link* link = find_link(id)) repair_.begin_wait(*link);
   }
@@ -166,8 +176,10 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver, pr
     if (descriptor < 0) return false;
     const TcpStatus status = get_tcp_status(descriptor);
     if (links_.at(id)->has_partial_message() && status.receive_idle_time < kMaxReceiveGap) return true;
-    return status.is_awaiting_host ? is_host_receiving_backlog(*links_.at(id))
-                                   : has_backlog(descriptor, status);
+    if (status.is_awaiting_host) return is_host_receiving_backlog(*links_.at(id));
+    if (background_sender_.has_link(*links_.at(id)))
+      return true;  // The rest of a request waits in this daemon.
+    return has_backlog(descriptor, status);
   }
 
   static bool has_backlog(int descriptor, const TcpStatus& status) {
@@ -281,6 +293,8 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver, pr
     if (machine_ != nullptr) machine_->handle_message(id, message);
   }
 
+  void handle_background_output(LinkId id) override { background_sender_.add_link(links_.at(id)); }
+
   void handle_partial_message(LinkId id) override { repair_.record_partial_message(id); }
 
   void handle_failure(LinkId id, const Error& error) override {
@@ -327,6 +341,7 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver, pr
   LossRepair repair_;
   HostProber prober_{loop_, config_.listen_address};
   std::vector<LinkId> retried_links_;  // Those that may have a spare connection, oldest first.
+  BackgroundSender background_sender_{loop_};
   std::optional<WorkerPool> workers_;
   std::optional<Status> exit_status_;
   std::function<void(Status)> on_exit_;

@@ -179,33 +179,5 @@ TEST_F(AdmissionTest, OverloadEndsACallByItsDeadline) {
   EXPECT_EQ(get_counter("refused_calls"), 2);
 }
 
-class PacingTest : public RaceTest {
- protected:
-  PacingTest() : RaceTest({.min_paced_write_bytes = 1, .min_paced_volume = 1}) {
-    for (uint32_t rank = 0; rank < 16; ++rank) get_process(rank).delay = 50ms;
-  }
-};
-
-TEST_F(PacingTest, WriteIsSpreadOnlyWhileAClientReads) {
-  Group& control = open_group();
-  EXPECT_LT(get_latency(recorder_.write_group(control)), 100ms);
-  open_group({.file = "stack"});
-  scheduler_.run_for(1s);
-  for (int index = 0; index < 2; ++index) {
-    const Operation& write = recorder_.write_group(control);
-    EXPECT_EQ(get_outcomes(write), "ok=0-15");
-    EXPECT_GT(get_latency(write), 500ms);
-  }
-  scheduler_.run_for(10s);
-  EXPECT_LT(get_latency(recorder_.write_group(control)), 100ms);
-}
-
-TEST_F(PacingTest, HungNodeOfTheFirstPartCostsNoOtherNode) {
-  Group& control = open_group();
-  open_group({.file = "stack"});
-  pause_daemon(kNode0);
-  EXPECT_EQ(get_outcomes(recorder_.write_group(control)), "ok=2-15 unknown=0-1");
-}
-
 }  // namespace
 }  // namespace tgfs::simulation

@@ -38,6 +38,14 @@ TEST(BulkMessage, OnlyLargePayloadsWithoutANewRouteCanBeOvertaken) {
   EXPECT_TRUE(is_bulk(Reply{.result = {.state = payload}, .is_admitted = true}));
 }
 
+TEST(BulkMessage, LargeRequestHasTheOrdinaryEncoding) {
+  const std::string payload(100'000, 'x');
+  const Message request = Request{.incarnation = 7, .arguments = {{1, "a"}}, .operation = payload};
+  FakeEnvironment environment;
+  send_message(environment, kParentLink, request);
+  EXPECT_TRUE(environment.messages == std::vector{encode_value(request)});
+}
+
 TEST(BulkMessage, RelayUsesTheRouteOfARequestThatANewRouteHasOvertaken) {
   FakeEnvironment environment;
   Relay relay(environment, {.identity = {.role = Role::kRelay, .incarnation = kRelayIncarnation}});

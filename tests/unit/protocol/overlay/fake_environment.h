@@ -17,6 +17,7 @@ struct FakeEnvironment final : Environment {
     ++bulk_message_count;
     send_message(link, message);
   }
+  void pause_background_messages(TimePoint end) override { pause_end = end; }
   void close_link(LinkId /*link*/) override {}
   bool is_link_congested(LinkId /*link*/) override { return is_congested; }
   Duration get_round_trip_time(LinkId /*link*/) override { return round_trip_time; }
@@ -34,6 +35,7 @@ struct FakeEnvironment final : Environment {
   }
 
   TimePoint now{std::chrono::seconds(1)};
+  TimePoint pause_end;
   LinkId last_link = 100;
   bool is_congested = false;
   Duration round_trip_time{};

@@ -66,6 +66,37 @@ TEST_F(TlsEnvironmentTest, MessagesOvertakeABulkMessageInTransit) {
   EXPECT_TRUE(server_.messages == std::vector<std::string>({make_pattern(50000), "resume", bulk_message}));
 }
 
+TEST_F(TlsEnvironmentTest, PauseHoldsOnlyBackgroundMessages) {
+  const LinkId link = establish_link(client_);
+  const LinkId other_link = establish_link(client_);
+  const std::string payload = make_pattern(300'000);
+  client_.environment->pause_background_messages(Clock::now() + 1h);
+  client_.environment->send_background_message(link, "head", payload);
+  client_.environment->send_bulk_message(other_link, payload + payload);
+  ASSERT_TRUE(wait_for_messages(server_, 1));
+  client_.environment->send_message(link, "resume");
+  ASSERT_TRUE(wait_for_messages(server_, 2));
+  EXPECT_TRUE(server_.messages == std::vector<std::string>({payload + payload, "resume"}));
+  EXPECT_TRUE(client_.environment->is_link_congested(link));
+  // An exit does not wait for the pause.
+  client_.environment->request_exit({});
+  ASSERT_TRUE(wait_for_messages(server_, 3));
+  EXPECT_TRUE(server_.messages.back() == "head" + payload);
+}
+
+TEST_F(TlsEnvironmentTest, BackgroundMessageFollowsTheLongestPause) {
+  const LinkId link = establish_link(client_);
+  const std::string payload = make_pattern(300'000);
+  const TimePoint end = Clock::now() + 60ms;
+  client_.environment->pause_background_messages(end - 30ms);
+  client_.environment->send_background_message(link, "head", payload);
+  client_.environment->pause_background_messages(end);
+  client_.environment->pause_background_messages(end - 50ms);
+  ASSERT_TRUE(wait_for_messages(server_, 1));
+  EXPECT_GE(Clock::now(), end);
+  EXPECT_TRUE(server_.messages.front() == "head" + payload);
+}
+
 TEST_F(TlsEnvironmentTest, BacklogToAHostExplainsTheSilenceOfOnlyItsOtherLinks) {
   Peer client(*loop_, {.handshake = {.timeout = 1h}});
   Environment& environment = *client.environment;
