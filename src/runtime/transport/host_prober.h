@@ -17,6 +17,7 @@ class HostProber {
  public:
   // A longer silence has outlasted TCP's own retransmissions, and may be that of only one connection.
   static constexpr Duration kMaxExplainedSilence = std::chrono::milliseconds(500);
+  static constexpr Duration kConfirmationTime = std::chrono::milliseconds(12);
   static constexpr size_t kMaxSocketCount = 12;
 
   struct LinkSilence {
@@ -29,7 +30,8 @@ class HostProber {
   HostProber(EventLoop& loop, const SocketAddress& own_address);
 
   // Returns the part of `link.duration` for which the peer's host has been silent too. That exceeds
-  // `link.normal_duration` only once several probes have failed, which this call starts.
+  // `link.normal_duration` by more than kConfirmationTime only once several probes have failed, which this
+  // call starts.
   Duration confirm_silence(const LinkSilence& link);
 
  private:
@@ -38,6 +40,7 @@ class HostProber {
     Duration interval{};
     TimePoint response_time = TimePoint::min();  // When the last probe that got a response was sent.
     TimePoint probe_time;
+    TimePoint use_time;
     int failure_count = 0;  // Since `response_time`.
     FileDescriptor socket;  // Of the pending probe.
   };
@@ -48,7 +51,7 @@ class HostProber {
   void update_timer();
 
   SocketAddress own_address_;
-  std::map<std::string, Host> hosts_;  // Each until kMaxExplainedSilence after its last probe.
+  std::map<std::string, Host> hosts_;
   std::unique_ptr<Timer> timer_;
 };
 

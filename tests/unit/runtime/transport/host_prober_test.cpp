@@ -19,6 +19,7 @@ class HostProberTest : public testing::Test {
   }
 
   static constexpr Duration kNormalSilence = 300ms;
+  static constexpr Duration kUnconfirmedSilence = kNormalSilence + HostProber::kConfirmationTime;
   const SocketAddress loopback_ = SocketAddress::parse("127.0.0.1").value();
   std::unique_ptr<EventLoop> loop_ = create_event_loop();
   HostProber prober_{*loop_, loopback_};
@@ -27,7 +28,7 @@ class HostProberTest : public testing::Test {
 TEST_F(HostProberTest, KernelRespondsForADaemonThatNeitherRunsNorSeesTheProbe) {
   const FileDescriptor listener = create_listening_socket(loopback_).value();
   const SocketAddress peer = get_local_address(listener.get());
-  EXPECT_EQ(confirm_silence(peer), kNormalSilence);
+  EXPECT_EQ(confirm_silence(peer), kUnconfirmedSilence);
   EXPECT_TRUE(wait_for_response(peer));
   EXPECT_FALSE(FileDescriptor(accept(listener.get(), nullptr, nullptr)));
   EXPECT_EQ(confirm_silence(peer, 2 * HostProber::kMaxExplainedSilence),
@@ -42,15 +43,21 @@ TEST_F(HostProberTest, RefusalIsAResponse) {
 
 TEST_F(HostProberTest, FailedProbesConfirmTheSilence) {
   const FullListener silent_host("127.0.0.1");
-  EXPECT_EQ(confirm_silence(silent_host.get_address()), kNormalSilence);
+  EXPECT_EQ(confirm_silence(silent_host.get_address()), kUnconfirmedSilence);
   EXPECT_TRUE(run_until(*loop_, [&] { return confirm_silence(silent_host.get_address()) == 400ms; }));
+  // The later probes do not interrupt it.
+  for (const TimePoint end_time = Clock::now() + 700ms; Clock::now() < end_time;) {
+    const TimePoint time = Clock::now() + 2ms;
+    run_until(*loop_, [&] { return Clock::now() >= time; });
+    ASSERT_EQ(confirm_silence(silent_host.get_address()), 400ms);
+  }
 }
 
 TEST_F(HostProberTest, SilenceBeyondTheBoundOfSocketsIsNotDoubted) {
   for (size_t index = 0; index <= HostProber::kMaxSocketCount; ++index) {
     const FullListener silent_host(fmt::format("127.0.0.{}", index + 1));
     EXPECT_EQ(confirm_silence(silent_host.get_address()),
-              index < HostProber::kMaxSocketCount ? kNormalSilence : 400ms);
+              index < HostProber::kMaxSocketCount ? kUnconfirmedSilence : 400ms);
   }
 }
 
