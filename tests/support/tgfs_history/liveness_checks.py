@@ -21,32 +21,35 @@ def _may_skip_healthy_node(history: History, call: Event) -> bool:
     )
 
 
-def _find_group_opens(history: History) -> dict[str, Event]:
+def _find_opens(history: History) -> dict[str, Event]:
+    """Return the open of each group and of each descriptor. They differ only in a named group."""
     return {
-        event.group: event
-        for event in history.events
-        if event.kind == "select" or (event.kind == "open" and event.descriptor == event.group)
+        event.descriptor or event.group: event for event in history.events if event.kind in ("select", "open")
     }
 
 
-def _iterate_absences(history: History, event: Event, group_open: Event) -> Iterator[tuple[Event, str, str]]:
-    """Yield the call, node and cause of each absence in the report of `event`, unless a stall explains it."""
+def _iterate_absences(
+    history: History, event: Event, opens: dict[str, Event]
+) -> Iterator[tuple[list[Event], str, str]]:
+    """For each absence that no stall explains, yield the calls that can have lost the node, it, and the cause."""
     missing_nodes = set(expand_names(event.report["missing_nodes"]))
-    causes = {}
+    unexplained_nodes = set(missing_nodes)
     for error in event.report["errors"]:
         for node in expand_names(error["nodes"]):
-            is_from_open = node in missing_nodes and not error["members"]
-            causes[node, is_from_open, error["error"]] = error["message"]
-    for node in missing_nodes - {node for node, is_from_open, _ in causes if is_from_open}:
-        causes[node, True, ""] = "missing"
-    for (node, is_from_open, code), message in causes.items():
-        call = group_open if is_from_open else event
-        if code != "EINPROGRESS" or not _may_skip_healthy_node(history, call):
-            yield call, node, message
+            calls, may_be_skipped = [event], error["error"] == "EINPROGRESS"
+            if node in missing_nodes and not error["members"]:
+                unexplained_nodes.discard(node)
+                calls = [opens[event.group]]
+            elif error["error"] == "ESTALE" and "missed or refused the open" in error["message"]:
+                calls, may_be_skipped = [opens[event.descriptor], event], True
+            if not (may_be_skipped and _may_skip_healthy_node(history, calls[0])):
+                yield calls, node, error["message"]
+    for node in unexplained_nodes:
+        yield [opens[event.group]], node, "missing"
 
 
 def check_completeness(history: History) -> Iterator[Violation]:
-    group_opens = _find_group_opens(history)
+    opens = _find_opens(history)
     for event in history.events:
         if event.is_partial:
             yield Violation("liveness", f"{event}: the answer is partial: missing {event.missing_nodes}")
@@ -54,7 +57,7 @@ def check_completeness(history: History) -> Iterator[Violation]:
             yield Violation("liveness", f"{event}: a member is absent: {event.message}")
         elif event.report.get("status") == "partial":
             is_early = any(error["error"] == "EINPROGRESS" for error in event.report["errors"])
-            if not is_early or any(_iterate_absences(history, event, group_opens[event.group])):
+            if not is_early or any(_iterate_absences(history, event, opens)):
                 cause = event.report["errors"] or f"missing {event.report['missing_nodes']}"
                 yield Violation("liveness", f"{event}: a member is absent: {str(cause)[:300]}")
 
@@ -78,7 +81,7 @@ def _is_absence_explained(faults: list[Fault], node: str, event: Event, group_op
 
 def check_absences(history: History) -> Iterator[Violation]:
     """Each absent node needs a fault of its own or of the front end; never of a relay or of another node."""
-    group_opens = _find_group_opens(history)
+    opens = _find_opens(history)
     for event in history.events:
         for node in expand_names(event.missing_nodes):
             if not _is_absence_explained(history.faults, node, event, event):
@@ -95,8 +98,10 @@ def check_absences(history: History) -> Iterator[Violation]:
             if not any(fault.start < event.end and event.start < fault.end for fault in faults):
                 yield Violation("liveness", f"{event}: a healthy front end has not responded")
             continue
-        group_open = group_opens[event.group]
-        for call, node, cause in _iterate_absences(history, event, group_open):
-            is_explained = _is_absence_explained(history.faults, node, call, group_open)
-            if call.timeout_s >= MIN_TIMEOUT_S and not is_explained:
-                yield Violation("liveness", f"{call}: the healthy node {node} is absent: {cause}")
+        for calls, node, cause in _iterate_absences(history, event, opens):
+            if not any(
+                call.timeout_s < MIN_TIMEOUT_S
+                or _is_absence_explained(history.faults, node, call, opens[event.group])
+                for call in calls
+            ):
+                yield Violation("liveness", f"{calls[0]}: the healthy node {node} is absent: {cause}")
