@@ -16,10 +16,12 @@ import numpy as np
 from tgfs_bench.interference import repeat_in_processes
 from tgfs_bench.timed_client import TimedClient, summarize_latencies
 from tgfs_testing import GroupFile, JobModel, Json, generate_workload
+from tgfs_testing.exports import NodeDirectories
 from tgfs_testing.filter_cases import FIELD, FILTER_CASES
 
 JOB_COUNT = 1000
 JOB_NODE_COUNT = 2
+JOB_KINDS = ("unique_name", "reusable_name")  # An open of the latter awaits a check of all nodes.
 CLIENT_COUNT = 256
 SELECTOR_COUNT = 100
 MEAN_PAUSE_S = 0.05
@@ -44,21 +46,29 @@ def sample_paths(count: int, draw_path: Callable[[], Path], check_result: Callab
 
 
 def generate_jobs(node_count: int, ranks_per_node: int) -> Json:
-    """Return equal jobs on JOB_NODE_COUNT nodes each. With only that many nodes, there is one job."""
+    """Return equal jobs on JOB_NODE_COUNT nodes each. With only that many nodes, there is one of each kind."""
     job = generate_workload(JOB_NODE_COUNT, ranks_per_node)["jobs"][0] | {"nodes": f"0-{JOB_NODE_COUNT - 1}"}
     copy_count = JOB_COUNT if node_count > JOB_NODE_COUNT else 1
-    return {"node_count": node_count, "jobs": [job, job | {"name": "job{copy}", "copies": copy_count}]}
+    copies = [
+        job | {"name": name + "{copy}", "copies": copy_count, "reusable_name": name == "reusable_name"}
+        for name in JOB_KINDS
+    ]
+    return {"node_count": node_count, "jobs": [job, *copies]}
 
 
 def measure_jobs(client: TimedClient, arguments: argparse.Namespace) -> Json:
     """Open plus read of a random one of 1,000 jobs of two nodes. `--nodes 2` gives the baseline."""
     cluster = client.cluster
     copy_count = cluster.workload["jobs"][1]["copies"]
-    return sample_paths(
-        arguments.samples,
-        lambda: cluster.mount / cluster.get_job_path("stack", job=f"job{random.randrange(copy_count)}"),
-        lambda data: client.model.check_stacks(json.loads(data)),
-    )
+
+    def sample_jobs(kind: str) -> Json:
+        return sample_paths(
+            arguments.samples,
+            lambda: cluster.mount / cluster.get_job_path("stack", job=f"{kind}{random.randrange(copy_count)}"),
+            lambda data: client.model.check_stacks(json.loads(data)),
+        )
+
+    return {kind: sample_jobs(kind) for kind in JOB_KINDS}
 
 
 def measure_one_rank(client: TimedClient, arguments: argparse.Namespace) -> Json:
@@ -172,6 +182,7 @@ def measure_mixed_load(client: TimedClient, arguments: argparse.Namespace) -> Js
 def measure_copy(client: TimedClient, arguments: argparse.Namespace) -> Json:
     """Open plus read, alone and while `tgfs cp` repeatedly writes 2 MiB to every node."""
     cluster = client.cluster
+    NodeDirectories(cluster.directory, cluster.workload["node_count"])
     source = cluster.directory / "payload"
     source.write_bytes(os.urandom(COPY_BYTES))
 

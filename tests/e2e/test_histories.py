@@ -40,11 +40,14 @@ def test_recordings_attach_to_one_session_in_turn(cluster, tmp_path):
     assert not os.listdir(cluster.mount / "groups")
 
 
-def test_promises_hold_for_pruned_opens(start_cluster, tmp_path):
+@pytest.mark.parametrize("is_name_reusable", [False, True])
+def test_promises_hold_for_pruned_opens(start_cluster, tmp_path, is_name_reusable):
     workload = generate_workload(16, 4)
     workload["node_count"] = workload["initial_node_count"] = 48
-    workload["jobs"][0]["nodes"] = "0-15"
+    workload["jobs"][0] |= {"nodes": "0-15", "reusable_name": is_name_reusable}
     cluster = start_cluster(workload)
     options = ["--session", cluster.session_directory, "--mount", cluster.mount, "--duration", 4]
     check_history("attach", *options, "--expect-complete", "--output-directory", tmp_path / "record")
-    assert cluster.run_json("status", "--format", "json")["counters"]["pruned_opens"] > 0
+    counters = cluster.run_json("status", "--format", "json")["counters"]
+    assert counters["pruned_opens"] > 0
+    assert (counters["claim_checks"] > 0) == is_name_reusable

@@ -68,6 +68,7 @@ struct JobDescription {
   std::vector<ChildRule> children;
   std::vector<FieldRule> fields;
   std::vector<DelayRule> delays;
+  bool is_name_reusable = false;  // Negates JobRanks::has_unique_name.
 };
 
 // `name` and `copy_count` are those of a JobDescription.

@@ -256,7 +256,7 @@ class JobDirectory final : public ProcessIndex<&SimulatedProcess::get_rank> {
                     .version = uint64_t{1} + get_job().exited_process_count,
                     .name = get_job().name,
                     .has_unique_ranks = true,
-                    .has_unique_name = true};
+                    .has_unique_name = !get_job().job->is_name_reusable};
   }
 };
 

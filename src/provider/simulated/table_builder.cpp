@@ -117,7 +117,8 @@ class TableBuilder {
                .copy_count = job.copy_count,
                .placement = job.placement,
                .threads = add_process(job, job.stacks, job.threads),
-               .fields = job.fields};
+               .fields = job.fields,
+               .is_name_reusable = job.is_name_reusable};
     for (const ChildRule& child : job.children)
       row.children.insert(row.children.end(), child.count, add_process(job, child.stacks, child.threads));
     if (!job.delays.empty()) row.delay_column_offset = add_delays(job);

@@ -252,7 +252,7 @@ void parse_placement(const Value& value, JobDescription& job) {
 
 JobDescription parse_job(const Value& value, FileContext& file) {
   value.require_object({"name", "rank_count", "nodes", "copies", "placement", "stacks", "threads", "children",
-                        "fields", "delays"});
+                        "fields", "delays", "reusable_name"});
   JobDescription job;
   const Value name = value.get_member("name");
   job.name = name.get_string();
@@ -263,6 +263,11 @@ JobDescription parse_job(const Value& value, FileContext& file) {
   job.copy_count = value.get_count("copies", 0, 1, kMaxCopyCount);
   name.require_form(job.copy_count == 0 || job.name.find(kCopyPlaceholder) != std::string::npos,
                     "a name with {copy}, because the job has copies");
+  if (value.has_member("reusable_name")) {
+    const Value flag = value.get_member("reusable_name");
+    flag.require_form(flag.get_json().is_boolean(), "true or false");
+    job.is_name_reusable = flag.get_json() == true;
+  }
   parse_placement(value.get_member("placement"), job);
   job.stacks = parse_stacks(value.get_member("stacks"), job, file);
   job.threads = parse_threads(value, job, file);

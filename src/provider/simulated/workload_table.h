@@ -46,6 +46,7 @@ struct JobRow {
   size_t placement_column_offset =
       0;  // For kExplicit: a boundary for each node and one more, then the ranks.
   std::vector<FieldRule> fields;
+  bool is_name_reusable = false;
 };
 
 // A StackRule has one row for each of its endings.
