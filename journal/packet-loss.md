@@ -104,3 +104,35 @@ time during the second, and a third run timed out.
 | 2 | 110 / 167 | 90 / 119 | 102 / 204 | 190 / 360 |
 
 The TCP segments of a read at 5% rose from 57,000 to 74,000. An unverified guess is that lateness under loss now causes needless bypasses.
+
+## Silence under loss
+
+The guess above was right. At 4,000 nodes on four cores with 5% loss, 30 reads opened 6,824 connections. The failure detector assumed that load does not
+silence a host. But after a lost packet or acknowledgment, TCP sends nothing for 200 ms, and only a daemon that has a CPU answers the datagrams. So a
+busy relay looked silent after 60 ms, and such a bypass has no rate limit. One lost SYN of the bypass then made the whole host look lost.
+
+| option | outcome |
+| --- | --- |
+| Add the recent delay of probes to the 60 ms while the network is lossy | Not built. It is an estimate, and slows the detection of a lost host. |
+| Further tiny segments on the connection | Not built. Their acknowledgments can be delayed too, and the window may be closed. |
+| **SYN probes** (`HostProber`) | Built. The kernel answers at once, also if UDP is blocked, and `TCP_DEFER_ACCEPT` hides them from the daemon. |
+
+A link that has been silent for 45 ms counts as silent only after four probes in a row have failed, which takes 12 ms. After 500 ms the link's own silence
+counts again, because a firewall may have lost just that connection. Probes are shared by host, which saves more of them here than with one node a host.
+
+| p50 / worst in ms, 5% loss | before | after |
+| --- | --- | --- |
+| 4,000 nodes on four cores of a loaded machine, 30 reads | 250 / 549 | 116 / 184 |
+| 16,000 nodes on 32 idle cores | 189 / 426 in 100 reads | 124 / 338 in 300 |
+
+**What failed.** The first version forgot a silent host after 500 ms. While it probed again, it reported a short silence, which the link's monitor took for
+an acknowledgment. So lost hosts flapped, and 5 of 12 reads during the loss of 10% of 16,000 nodes lasted until the deadline. Nothing showed at 4,000 nodes, and
+the simulator has no transport. A verdict now stays until a probe succeeds: 0 of 10.
+
+The second connection attempts were outside the bound on bypass links, so a relay that was cut off used 256 descriptors. A daemon now keeps 16 of them, and that relay peaks at 172.
+
+## On many machines
+
+One machine leaves two questions. Its namespaces share a kernel, so a SYN probe is answered within the call, and each of its hosts has 160 daemons whose
+links to each other never leave it. Do the probes and the repair work when every node's link crosses a real network? And it cannot run 160,000 nodes: is a lost
+host found within H + 1.2 s there? That needs 32 machines of four cores, which is the least memory for them, and one for the front end.

@@ -186,11 +186,12 @@ void Coordinator::handle_stragglers(GatherId id, const Stragglers& stragglers) {
 
 void Coordinator::schedule_detector_tick() {
   if (std::exchange(has_detector_timer_, true)) return;
-  start_timer(get_time() + timing_.get_tick_interval() / 2, [this] { advance_detector(); });
+  start_timer(get_time() + timing_.get_tick_interval() / 2,
+              [this, start_time = get_time()] { advance_detector(get_time() - start_time); });
 }
 
-// A tick counts as its interval however late it is, so the front end's own delays count against no daemon.
-void Coordinator::advance_detector() {
+// A late tick counts as at most two, so the front end's own delays count against no daemon.
+void Coordinator::advance_detector(Duration elapsed_time) {
   has_detector_timer_ = false;
   Stragglers observed;
   for (const auto& [id, stragglers] : stragglers_) {
@@ -203,7 +204,7 @@ void Coordinator::advance_detector() {
     observed.late |= stragglers.late - replaced;
     results_.push_back({.id = id});
   }
-  detector_.record_stragglers(observed, timing_.get_tick_interval() / 2);
+  detector_.record_stragglers(observed, std::min(elapsed_time, timing_.get_tick_interval()));
   const RangeSet& nodes = roster_.get_nodes();
   if (RangeSet failed = (detector_.find_failed(observed) & nodes) - roster_.get_failed_daemons();
       !failed.empty()) {

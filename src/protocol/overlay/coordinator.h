@@ -168,7 +168,7 @@ class Coordinator final : public StateMachine {
   void start_health_checks();
   void handle_stragglers(GatherId id, const Stragglers& stragglers);
   void schedule_detector_tick();
-  void advance_detector();
+  void advance_detector(Duration elapsed_time);
   // Ends the exchange if it awaits only stragglers that have had their time.
   void expire_stragglers(GatherId id);
   void apply_result(ResultEvent event);
