@@ -44,10 +44,8 @@ The deduction of a thread's lookups from its open's deadline stays. Without it, 
 attribution only shortens a timeout.
 
 A lookup does not say whether its name is the last one of the path, and the kernel itself refuses `file/x` and a read of a
-directory. So a selector that matches both types can have only one. `stray_file_hides_directory_on_mount.sh` and
-`subdirectory_hides_group_on_mount.sh` show the two directions: each would pass with the type that fails the other. Two partial remedies were not built.
-Failing the open of such a directory with `ESTALE`, and answering that thread's next lookup with a file, would serve `cat` but not `cp` or
-`less`, which call `stat` first. Preferring a directory on any node would make each open of a group wait for every node twice.
+directory. So a selector that matches both types can have only one. [Only an open for reading](remaining-file-losses.md) can be repeated with the other.
+Preferring a directory on any node would make each open of a group wait for every node twice.
 
 ## Links
 

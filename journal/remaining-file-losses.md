@@ -16,6 +16,9 @@ everything. Members that share a growing file can also repeat or drop the bytes 
 **`EIO` beside a complete report.** An open that had timed out left the descriptor partial. A node confirms a request only after all earlier
 ones, so a complete report now ends that state.
 
+**`cat DIRECTORY/@all` gave `EISDIR` beside a subdirectory.** An open without `O_DIRECTORY` now gets `ESTALE` if the selector matches files, and the
+kernel's repeated lookup gets a file.
+
 ## Not removable by a file system
 
 | row | demonstration |
@@ -26,12 +29,11 @@ ones, so a complete report now ends that state.
 | `sendfile` and `FIONREAD` after `SEEK_END` | On bindfs both gave 0 where `pread` gave 2 bytes. The kernel answers them from its own size, without a request. |
 | `install` or `mv` from a member's local path | Onto the same file through bindfs, both remove it and then fail to open it. Their `unlink` precedes any call that shows the source. |
 | `mkdir -p` of a directory that some members have | The kernel answers `EEXIST` from a lookup that is the same as that of `stat`. Hiding such directories would hide their files. |
+| A name that is a file on some members and a directory on others | Its lookup is the same request for `NAME/x` and for `> NAME`. The kernel fails the first for a file and the second for a directory, without another request. So `stray_file_hides_directory_on_mount.sh` can pass only if a write beside a stray directory fails. |
 | A line that is truncated away between polls | [GNU tail loses it too](log-gaps.md#what-no-design-removes). |
 
 ## Neither removed nor shown to be inevitable
 
 - **Uncommitted `>>` writes** are lost, with an error, if a member fails. Committing them on the other members would remove that, but a
   failed `cat FILE >> GROUP` would then leave a prefix. `tgfs down` could commit them without that cost. Neither is built.
-- **A selector that matches files and directories** has [one type](mount-page-cache.md#types) on the mount, so some call must fail. Its two cases could
-  still pass together, with a lookup on every node and a retry after `ESTALE`. That would make each open of a group wait for a hung node twice.
 - **The false `ENOENT` of a view** has [no known cause](one-path-for-membership.md#the-false-enoent-of-a-view).

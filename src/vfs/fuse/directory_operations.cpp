@@ -70,13 +70,8 @@ RemoteListing add_partial_entry(RemoteListing content) {
 
 // The listing is fetched here because the kernel blocks a directory's lookups during READDIR: libfuse 3.14
 // does not pass FUSE_CAP_PARALLEL_DIROPS on.
-void open_directory(fuse_req_t request, const InodePointer& inode, fuse_file_info* info) {
+void open_listing(fuse_req_t request, const InodePointer& inode) {
   MountState& state = get_state(request);
-  // An entry that may be a file is a directory only so that a walk can reach its nodes.
-  if ((info->flags & O_DIRECTORY) == 0 && !inode->status.undecided.empty()) {
-    fuse_reply_err(request, EHOSTUNREACH);
-    return;
-  }
   const auto reply = [&state, request, inode](RemoteListing listing) {
     const fuse_file_info opened{.fh = ++state.last_handle};
     if (fuse_reply_open(request, &opened) != 0) return;
@@ -89,6 +84,28 @@ void open_directory(fuse_req_t request, const InodePointer& inode, fuse_file_inf
     if (!listing && listing.error().code == ENOTDIR) listing.error().code = ESTALE;
     finish(std::move(listing));
   });
+}
+
+// A selector can match files beside directories. Its lookup gives a directory, so that a walk can continue,
+// and an open without O_DIRECTORY then gets the group of the files: after ESTALE, the kernel repeats the
+// lookup.
+void open_directory(fuse_req_t request, const InodePointer& inode, fuse_file_info* info) {
+  MountState& state = get_state(request);
+  if ((info->flags & O_DIRECTORY) != 0) return open_listing(request, inode);
+  // An entry that may be a file is a directory only so that a walk can reach its nodes.
+  if (!inode->status.undecided.empty()) return reply_status(request, make_error(EHOSTUNREACH, ""));
+  const std::string& path = inode->path;
+  if (path.find("/files/") == std::string::npos || !has_selector(path.substr(path.rfind('/'))))
+    return open_listing(request, inode);
+  const pid_t thread = fuse_req_ctx(request)->pid;
+  const auto reply =
+      make_callback<bool>(request, OnInterrupt::kFail, [&state, request, inode, thread](bool has_files) {
+        if (!has_files) return open_listing(request, inode);
+        state.sources.record_file_retry(thread, inode->path);
+        fuse_reply_err(request, ESTALE);
+      });
+  state.file_system.open_file(path, O_RDONLY, {.pid = thread},
+                              [reply](const Result<FilePointer>& file) { reply(file.has_value()); });
 }
 
 template <bool kHasAttributes>

@@ -85,7 +85,7 @@ void open_file(fuse_req_t request, const InodePointer& inode, fuse_file_info* in
   const int flags = info->flags;
   const auto reply = [&state, request, inode, flags](FilePointer file) {
     fuse_file_info opened = add_file(request, inode, flags, std::move(file));
-    if (!is_opened_for_writing(flags) && inode->status.permissions && has_selector(inode->path))
+    if (!is_opened_for_writing(flags) && !inode->is_predicted && has_selector(inode->path))
       state.sources.record_merged_read(fuse_req_ctx(request)->pid, inode->path);
     if (inode->status.size) state.sources.forget_lookup(fuse_req_ctx(request)->pid);
     guard_cache(state, *inode, flags);
@@ -95,6 +95,7 @@ void open_file(fuse_req_t request, const InodePointer& inode, fuse_file_info* in
     opened.keep_cache = inode->cache_access == CacheAccess::kGuarded;
     if (fuse_reply_open(request, &opened) != 0) remove_file(state, opened.fh);
   };
+  state.sources.forget_file_retry(fuse_req_ctx(request)->pid);
   start_open(request, inode->path, inode, flags, kDefaultPermissions, reply);
 }
 

@@ -30,6 +30,8 @@ void look_up_entry(fuse_req_t request, const InodePointer& parent, const char* n
   const std::string path = parent->get_child_path(name);
   if (const auto attributes = RemoteNamespace::predict_attributes(path))
     return reply_entry(request, parent, path, {{*attributes}, /*is_predicted=*/true});
+  if (state.sources.is_file_retry(fuse_req_ctx(request)->pid, path))
+    return reply_entry(request, parent, path, {{kReadOnlyFileAttributes}});
   const auto reply = make_callback<PathStatus>(request, OnInterrupt::kFail,
                                                std::bind_front(reply_entry, request, parent, path));
   const auto record_and_reply = [reply, path, weak_state = state.weak_from_this(),

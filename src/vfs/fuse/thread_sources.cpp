@@ -34,10 +34,19 @@ void ThreadSources::forget_lookup(pid_t thread) {
   if (const auto found = sources_.find(thread); found != sources_.end()) found->second.file_hash = 0;
 }
 
+void ThreadSources::forget_file_retry(pid_t thread) {
+  if (const auto found = sources_.find(thread); found != sources_.end()) found->second.retried_path.clear();
+}
+
+bool ThreadSources::is_file_retry(pid_t thread, std::string_view path) const {
+  const auto found = sources_.find(thread);
+  return found != sources_.end() && found->second.retried_path == path;
+}
+
 Status ThreadSources::check_removal(pid_t thread, std::string_view path) const {
   const auto found = sources_.find(thread);
   if (found == sources_.end()) return {};
-  const auto& [group_hashes, file_hash] = found->second;
+  const auto& [group_hashes, file_hash, retried_path] = found->second;
   if (group_hashes.contains(hash_text(path)) || group_hashes.size() == kMaxGroupCount)
     return make_error(EPERM,
                       "the thread has read the group, and its merged result is no copy of the members");

@@ -25,6 +25,10 @@ class ThreadSources {
   // opens it.
   void record_lookup(pid_t thread, std::string_view path);
   void forget_lookup(pid_t thread);
+  // Until its next open, the thread's lookups of the group `path` give a file. See open_directory.
+  void record_file_retry(pid_t thread, std::string_view path) { get_sources(thread).retried_path = path; }
+  void forget_file_retry(pid_t thread);
+  bool is_file_retry(pid_t thread, std::string_view path) const;
   // `path` is a group that `thread` unlinks, renames or replaces by a rename.
   Status check_removal(pid_t thread, std::string_view path) const;
 
@@ -32,6 +36,7 @@ class ThreadSources {
   struct Sources {
     absl::flat_hash_set<size_t> group_hashes;
     size_t file_hash = 0;  // Of the latest lookup's path below `files/`, until an open or a removal.
+    std::string retried_path;
   };
 
   Sources& get_sources(pid_t thread);
