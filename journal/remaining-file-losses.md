@@ -19,6 +19,8 @@ ones, so a complete report now ends that state.
 **`cat DIRECTORY/@all` gave `EISDIR` beside a subdirectory.** An open without `O_DIRECTORY` now gets `ESTALE` if the selector matches files, and the
 kernel's repeated lookup gets a file.
 
+**`tgfs down` dropped the appends of an open group.** It now commits them first, and waits a second for that.
+
 ## Not removable by a file system
 
 | row | demonstration |
@@ -35,5 +37,5 @@ kernel's repeated lookup gets a file.
 ## Neither removed nor shown to be inevitable
 
 - **Uncommitted `>>` writes** are lost, with an error, if a member fails. Committing them on the other members would remove that, but a
-  failed `cat FILE >> GROUP` would then leave a prefix. `tgfs down` could commit them without that cost. Neither is built.
+  failed `cat FILE >> GROUP` would then leave a prefix.
 - **The false `ENOENT` of a view** has [no known cause](one-path-for-membership.md#the-false-enoent-of-a-view).

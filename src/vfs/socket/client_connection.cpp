@@ -433,12 +433,20 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::Fo
 }
 
 void ClientConnection::handle_request(const ClientCall& call, const protocol::ShutDownRequest& request) {
-  context_.session.shut_down(request.stop_policy,
-                             [reply = make_callback<ShutdownReport>(call),
-                              on_shut_down = context_.on_shut_down](const Result<ShutdownReport>& report) {
-                               reply(report);
-                               if (report) on_shut_down();
-                             });
+  const auto shut_down = [&session = context_.session, stop_policy = request.stop_policy,
+                          reply = make_callback<ShutdownReport>(call), on_shut_down = context_.on_shut_down] {
+    session.shut_down(stop_policy, [reply, on_shut_down](const Result<ShutdownReport>& report) {
+      reply(report);
+      if (report) on_shut_down();
+    });
+  };
+  std::vector<OpenFilePointer> files;
+  for (const ClientConnection* mount : context_.mounts) {
+    for (const auto& [id, entry] : mount->files_) {
+      if (entry.file) files.push_back(*entry.file);
+    }
+  }
+  commit_finished_appends(context_.loop, files, shut_down);
 }
 
 }  // namespace tgfs

@@ -65,4 +65,30 @@ void apply_change(OpenFile& file, const client_protocol::ChangeRequest& request,
   }
 }
 
+void commit_finished_appends(EventLoop& loop, std::span<const OpenFilePointer> files,
+                             std::function<void()> on_done) {
+  struct Wait {
+    std::function<void()> on_done;
+    std::unique_ptr<Timer> timer;
+    size_t pending_count = 1;
+
+    void finish_wait() {
+      if (on_done) std::exchange(on_done, nullptr)();
+    }
+  };
+  const auto wait = std::make_shared<Wait>(Wait{std::move(on_done)});  // The pending commits own it.
+  wait->timer = loop.create_timer([state = wait.get()] { state->finish_wait(); });
+  wait->timer->set_expiry(Clock::now() + std::chrono::seconds(1));
+  const Callback<void> end_commit = [wait](const Status& /*status*/) {
+    if (--wait->pending_count == 0) wait->finish_wait();
+  };
+  for (const OpenFilePointer& file : files) {
+    MountWriter* const writer = file->find_mount_writer();
+    if (writer == nullptr || !writer->has_finished_appends()) continue;
+    ++wait->pending_count;
+    writer->commit_writes(end_commit);
+  }
+  end_commit({});
+}
+
 }  // namespace tgfs

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "runtime/client_protocol/messages.h"
+#include "runtime/transport/event_loop.h"
 #include "vfs/namespace/open_file.h"
 
 namespace tgfs {
@@ -14,5 +15,10 @@ bool has_several_operations(OpenFile& file, const client_protocol::ChangeRequest
 
 // Returns the size for ChangeKind::kQuerySize, and otherwise 0.
 void apply_change(OpenFile& file, const client_protocol::ChangeRequest& request, Callback<uint64_t> on_done);
+
+// Commits what programs have appended to open groups, before the end of the session. `on_done` waits for that
+// at most a second, so that a hung file system keeps no job stopped.
+void commit_finished_appends(EventLoop& loop, std::span<const OpenFilePointer> files,
+                             std::function<void()> on_done);
 
 }  // namespace tgfs
