@@ -83,7 +83,7 @@ TEST(WritePauses, RelayPausesForTheTimeOfTheRequest) {
                             .write_pause = 30ms};
   relay.handle_message(
       1, encode_value(Message(Request{.incarnation = 9,
-                                      .budget = 1s,
+                                      .time_limit = 1s,
                                       .route = RouteReference{route->digest, encode_route(*route)},
                                       .targets = route->nodes,
                                       .operation = encode_value(operation)})));
