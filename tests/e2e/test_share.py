@@ -47,6 +47,7 @@ class Guest:
         os.chown(directory, NOBODY, NOBODY)
 
     def get_credential(self, session, job, *options, expires="10m"):
+        self.credential.unlink(missing_ok=True)
         session.run("share", "--job", job, "--expires", expires, "--output", self.credential, *options)
         os.chown(self.credential, NOBODY, NOBODY)
 
@@ -256,6 +257,7 @@ def test_bad_options_share_nothing(cluster):
         (["--job=sim", "--expires=1h", "--name=../x"], "letters"),
         (["--job=sim", "--expires=1h", "--name=first"], "exists"),
         (["--job=sim", "--expires=1h", "--output=/absent/file"], "/absent"),
+        (["--job=sim", "--expires=1h", f"--output={cluster.workload_path}"], "exists"),
         (["--revoke=second"], "no valid credential"),
     ]:
         result = cluster.run("share", *arguments, check=False)

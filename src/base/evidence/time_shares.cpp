@@ -32,11 +32,10 @@ std::optional<TimeShares> parse_time_shares(std::string_view line) {
   TimeShares shares{};
   if (!consume_prefix(line, kTimeSharesPrefix)) return std::nullopt;
   for (auto& period : shares) {
-    uint32_t sum = 0;
     for (size_t index = 0; index < period.size(); ++index) {
       if (!consume_prefix(line, index == 0 ? " " : "/")) return std::nullopt;
       const auto [end, error] = std::from_chars(line.begin(), line.end(), period[index]);
-      if (error != std::errc() || (sum += period[index]) > kWholePermille) return std::nullopt;
+      if (error != std::errc() || period[index] > kWholePermille) return std::nullopt;
       line.remove_prefix(end - line.begin());
     }
   }

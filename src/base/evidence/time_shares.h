@@ -15,8 +15,9 @@ enum class TimeUse : uint8_t {
   kSleep,          // It can stand for work, or be part of a poll.
   kCommunication,  // A call that waits for other ranks.
   kCpuWait,        // The thread is runnable, and has no CPU.
+  kHiddenWork,     // The part of kSleep and kCommunication that may be work: see CallTree::compute_shares.
 };
-inline constexpr size_t kTimeUseCount = 4;
+inline constexpr size_t kTimeUseCount = 5;
 
 // A profile is split into this many periods of equal length, whose differences give the error of their mean.
 inline constexpr size_t kPeriodCount = 8;
@@ -27,10 +28,10 @@ using TimeShares = std::array<std::array<uint16_t, kTimeUseCount>, kPeriodCount>
 
 inline constexpr std::string_view kTimeSharesPrefix = "# shares:";
 
-// Never returns kCpuWait. `frames` are the names of a stack, outermost first.
+// Returns one of the first three. `frames` are the names of a stack, outermost first.
 TimeUse classify_time_use(std::span<const std::string> frames);
 
-// The line has the prefix, and ` WORK/SLEEP/COMMUNICATION/CPU_WAIT` for each period.
+// The line has the prefix, and ` WORK/SLEEP/COMMUNICATION/CPU_WAIT/HIDDEN_WORK` for each period.
 std::string format_time_shares(const TimeShares& shares);
 std::optional<TimeShares> parse_time_shares(std::string_view line);
 

@@ -94,7 +94,7 @@ class StragglerEvidence::Comparison {
 StragglerEvidence::Series StragglerEvidence::get_series(const evidence::TimeShares& shares, Metric metric) {
   Series series{};
   for (size_t index = 0; index < kPeriodCount; ++index) {
-    const auto [work, sleep, communication, cpu_wait] = shares[index];
+    const auto [work, sleep, communication, cpu_wait, hidden_work] = shares[index];
     const uint32_t own_time = std::max(work + sleep + communication, 1);
     series[index] = std::array<uint32_t, kMetricCount>{
         work, uint32_t{work} + sleep, communication * uint32_t{kWholePermille} / own_time,
@@ -112,6 +112,10 @@ void StragglerEvidence::Moments::add_count(uint32_t mean, uint64_t count) {
 void StragglerEvidence::add_member(MemberId member, const evidence::TimeShares& shares) {
   ++member_count_;
   candidates_.push_back({member, shares});
+  // A candidate's least work must exceed the median of the most work.
+  uint64_t hidden_work = 0;
+  for (const auto& period : shares)
+    hidden_work += period[static_cast<size_t>(evidence::TimeUse::kHiddenWork)];
   for (size_t metric = 0; metric < kMetricCount; ++metric) {
     Moments& moments = moments_[metric];
     const Series series = get_series(shares, static_cast<Metric>(metric));
@@ -122,6 +126,7 @@ void StragglerEvidence::add_member(MemberId member, const evidence::TimeShares& 
       moments.square_sum += uint64_t{series[index]} * series[index];
     }
     moments.member_square_sum += sum * sum;
+    if (metric == kWork || metric == kWorkOrSleep) sum += hidden_work;
     moments.add_count((sum + kPeriodCount / 2) / kPeriodCount, 1);
   }
 }

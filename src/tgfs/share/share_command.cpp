@@ -3,6 +3,8 @@
 #include <fmt/chrono.h>
 #include <sys/stat.h>
 
+#include <filesystem>
+
 #include "base/common/child_process.h"
 #include "base/common/text_table.h"
 #include "client/client.h"
@@ -74,12 +76,16 @@ Status check_shared_names(const SessionDirectory& directory, const ShareOptions&
   return check_listed_name(*session, "jobs", options.job, "job");
 }
 
-// By default, guests reach the gateway from where daemons reach the front end.
-Result<SocketAddress> choose_listen_address(const SessionDirectory& session, const std::string& option) {
-  if (!option.empty()) return resolve_address(option);
-  Result<SocketAddress> address = session.load_state(SavedState::kAddress).and_then(SocketAddress::parse);
-  if (address) address->set_port(0);
-  return address;
+// By default, guests reach the gateway from where daemons reach the front end, unless that is on another
+// host.
+Result<FileDescriptor> create_guest_listener(const SessionDirectory& session, const std::string& option) {
+  if (!option.empty()) return resolve_address(option).and_then(create_listening_socket);
+  if (Result<SocketAddress> address =
+          session.load_state(SavedState::kAddress).and_then(SocketAddress::parse)) {
+    address->set_port(0);
+    if (Result<FileDescriptor> listener = create_listening_socket(*address)) return listener;
+  }
+  return SocketAddress::parse("127.0.0.1").and_then(create_listening_socket);
 }
 
 Result<std::string> find_guest_address(const FileDescriptor& listener) {
@@ -119,13 +125,17 @@ Status write_credential(const std::string& path, const std::string& text) {
 Status create_share(const SessionDirectory& session, ShareOptions options) {
   if (options.lifetime < std::chrono::seconds(1))
     return make_error(EINVAL, "--expires must be at least 1s, got {}", format_duration(options.lifetime));
+  // The file may have the only copy of a valid credential's secret.
+  if (std::error_code error; std::filesystem::is_regular_file(options.output_path, error) &&
+                             !is_file_of_descriptor(options.output_path, STDOUT_FILENO))
+    return make_error(EEXIST, "--output {} exists; remove it, or choose another file", options.output_path);
   if (options.name.empty()) options.name = fmt::format("{:08x}", remote::generate_id() >> 32);
   const Result<std::string> directory =
       check_share_name(options.name)
           .and_then([&] { return check_shared_names(session, options); })
           .and_then([&] { return remote::create_gateway_directory(session); });
   if (!directory) return forward_error(directory);
-  auto listener = choose_listen_address(session, options.listen_address).and_then(create_listening_socket);
+  auto listener = create_guest_listener(session, options.listen_address);
   const Result<std::string> address = listener.and_then(find_guest_address);
   const Result<SessionKey> secret = address ? generate_key() : forward_error(address);
   auto tls_context = secret ? TlsContext::create(*secret, remote::kGuestProtocolName) : forward_error(secret);

@@ -14,14 +14,16 @@ struct Use {
   int sleep = 0;
   int communication = 0;
   int cpu_wait = 0;
+  int hidden_work = 0;
 };
 
 // `get_use` takes the index of a period.
 std::string make_profile(const std::function<Use(size_t)>& get_use) {
   evidence::TimeShares shares{};
   for (size_t index = 0; index < shares.size(); ++index) {
-    const auto [work, sleep, communication, cpu_wait] = get_use(index);
-    std::ranges::transform(std::array{work, sleep, communication, cpu_wait}, shares[index].begin(),
+    const auto [work, sleep, communication, cpu_wait, hidden_work] = get_use(index);
+    std::ranges::transform(std::array{work, sleep, communication, cpu_wait, hidden_work},
+                           shares[index].begin(),
                            [](int percent) { return static_cast<uint16_t>(10 * percent); });
   }
   return fmt::format("{}main;PMPI_Barrier;poll {}\nmain;solve {}\n", evidence::format_time_shares(shares),
@@ -104,6 +106,8 @@ TEST(Profile, LackOfACpuIsNoWork) {
   const std::vector<Use> starved = {make_use(50), {.work = 50, .cpu_wait = 50}, make_use(50)};
   EXPECT_EQ(find_stragglers_by_use(starved), "");
   EXPECT_EQ(find_stragglers_by_use(starved, "cpu_waiters"), "1");
+  const Use yielding{.work = 20, .communication = 20, .cpu_wait = 60, .hidden_work = 20};
+  EXPECT_EQ(find_stragglers_by_use({yielding, {.work = 40, .cpu_wait = 60}, yielding}), "");
   const Use independent{.work = 50, .cpu_wait = 50};
   EXPECT_EQ(find_stragglers_by_use({independent, {.work = 100}, independent}), "");
 }

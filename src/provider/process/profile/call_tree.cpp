@@ -81,10 +81,11 @@ void CallTree::merge_slots() {
 CallTree::Period CallTree::summarize_period(size_t begin_slot, size_t end_slot) const {
   const IntervalTimes times =
       std::accumulate(slots_.begin() + begin_slot, slots_.begin() + end_slot, IntervalTimes(), add_times);
-  Period period{std::vector<double>(nodes_.size()), std::max(to_seconds(times.cpu_wait), 0.0)};
+  Period period{.cpu_wait_time = std::max(to_seconds(times.cpu_wait), 0.0)};
   double assigned_time = period.cpu_wait_time;
   for (const ThreadState state : {ThreadState::kRunning, ThreadState::kBlocked}) {
-    std::vector<double> weights(nodes_.size());
+    std::vector<double>& weights = period.node_times[static_cast<size_t>(state)];
+    weights.resize(nodes_.size());
     for (size_t index = 0; index < nodes_.size(); ++index) {
       for (size_t slot = begin_slot; slot < std::min(end_slot, nodes_[index].weights.size()); ++slot)
         weights[index] += nodes_[index].weights[slot][static_cast<size_t>(state)];
@@ -94,12 +95,37 @@ CallTree::Period CallTree::summarize_period(size_t begin_slot, size_t end_slot) 
     const double time = state == ThreadState::kRunning ? to_seconds(times.running)
                                                        : std::clamp(to_seconds(times.blocked), 0.0,
                                                                     kMaxBlockedTimePerWeight * total_weight);
-    for (size_t index = 0; index < nodes_.size(); ++index)
-      period.node_times[index] += time * weights[index] / total_weight;
+    for (double& weight : weights) weight *= time / total_weight;
     assigned_time += time;
   }
   period.total_time = std::max(to_seconds(get_total_time(times)), assigned_time);
   return period;
+}
+
+// Samples at random instants do not tell which stacks lacked the CPU, so all lose the same share. But a wait
+// that yields the CPU gets almost none, and the work then had more than its share.
+evidence::TimeShares::value_type CallTree::compute_shares(const Period& period,
+                                                          std::span<const evidence::TimeUse> uses) const {
+  using enum evidence::TimeUse;
+  std::map<evidence::TimeUse, double> totals{{kCpuWait, period.cpu_wait_time}};
+  for (const ThreadState state : {ThreadState::kRunning, ThreadState::kBlocked}) {
+    std::map<evidence::TimeUse, double> times;
+    for (size_t node = 1; node < nodes_.size(); ++node)
+      times[uses[node]] += period.node_times[static_cast<size_t>(state)][node];
+    for (const auto& [use, time] : times) totals[use] += time;
+    // The blocked state has the CPU waits of the threads that the main thread awaits.
+    const double cpu_wait = state == ThreadState::kBlocked ? times[kCpuWait]
+                            : is_sampled_by_wall_time_     ? period.cpu_wait_time
+                                                           : 0;
+    if (const double wait = times[kSleep] + times[kCommunication]; wait > 0)
+      totals[kHiddenWork] += std::min(wait, cpu_wait * times[kWork] / (times[kWork] + wait));
+  }
+  evidence::TimeShares::value_type shares{};
+  for (const auto& [use, time] : totals) {
+    shares[static_cast<size_t>(use)] =
+        static_cast<uint16_t>(time > 0 ? evidence::kWholePermille * time / period.total_time : 0);
+  }
+  return shares;
 }
 
 std::string CallTree::format_profile(QueryContext& queries) const {
@@ -119,8 +145,9 @@ std::string CallTree::format_profile(QueryContext& queries) const {
     std::ranges::reverse(frames);
     uses[index] =
         names[index] == kCpuWaitFrame ? evidence::TimeUse::kCpuWait : evidence::classify_time_use(frames);
-    times[fmt::to_string(fmt::join(frames, ";"))] += whole.node_times[index];
-    unsampled_time -= whole.node_times[index];
+    const double time = whole.node_times[0][index] + whole.node_times[1][index];
+    times[fmt::to_string(fmt::join(frames, ";"))] += time;
+    unsampled_time -= time;
   }
   times[std::string(kUnsampledFrame)] = unsampled_time;
 
@@ -128,15 +155,9 @@ std::string CallTree::format_profile(QueryContext& queries) const {
   if (const size_t slot_count = get_slot_index(); slot_count >= evidence::kPeriodCount) {
     evidence::TimeShares shares{};
     for (size_t index = 0; index < shares.size(); ++index) {
-      const Period period =
-          summarize_period(index * slot_count / shares.size(), (index + 1) * slot_count / shares.size());
-      std::array<double, evidence::kTimeUseCount> use_times{};
-      use_times[static_cast<size_t>(evidence::TimeUse::kCpuWait)] = period.cpu_wait_time;
-      for (size_t node = 1; node < nodes_.size(); ++node)
-        use_times[static_cast<size_t>(uses[node])] += period.node_times[node];
-      for (size_t use = 0; use < use_times.size() && period.total_time > 0; ++use)
-        shares[index][use] =
-            static_cast<uint16_t>(evidence::kWholePermille * use_times[use] / period.total_time);
+      shares[index] = compute_shares(
+          summarize_period(index * slot_count / shares.size(), (index + 1) * slot_count / shares.size()),
+          uses);
     }
     text += evidence::format_time_shares(shares);
   }

@@ -28,6 +28,8 @@ class CallTree {
  public:
   // Adds a sample to the next interval. `weight` is the time for which it stands.
   void add_sample(ThreadState state, const unwind::Stack& stack, Duration weight);
+  // Declares that the samples of kRunning are taken at random instants, and not by CPU time.
+  void mark_as_sampled_by_wall_time() { is_sampled_by_wall_time_ = true; }
   void finish_interval(const IntervalTimes& times);
 
   // Returns the content of `profile`.
@@ -45,7 +47,7 @@ class CallTree {
   };
   // In seconds.
   struct Period {
-    std::vector<double> node_times;  // Of each node's own stack.
+    std::array<std::vector<double>, 2> node_times;  // By ThreadState. Of each node's own stack.
     double cpu_wait_time = 0;
     double total_time = 0;  // Includes the time without a sample.
   };
@@ -57,6 +59,9 @@ class CallTree {
   size_t get_slot_index() const { return elapsed_time_ / slot_duration_; }
   void merge_slots();
   Period summarize_period(size_t begin_slot, size_t end_slot) const;
+  // `uses` are those of the nodes.
+  evidence::TimeShares::value_type compute_shares(const Period& period,
+                                                  std::span<const evidence::TimeUse> uses) const;
 
   std::vector<Node> nodes_{1};  // The root has no frame. A parent precedes its children.
   std::map<Key, uint32_t> indexes_;
@@ -64,6 +69,7 @@ class CallTree {
   Duration slot_duration_ = std::chrono::milliseconds(75);
   Duration elapsed_time_{};
   uint64_t sample_count_ = 0;
+  bool is_sampled_by_wall_time_ = false;
 };
 
 }  // namespace tgfs::process

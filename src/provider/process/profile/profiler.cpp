@@ -37,8 +37,9 @@ constexpr std::string_view kThreadFrame = "[thread]";
 // The ring is given up once this many samples, and a tenth of all, have lacked the outer frames.
 constexpr uint64_t kMinTruncatedCount = 5;
 
-// Observes the main thread at about 20 Hz. The stack of a blocked thread is captured, and a running one has
-// the samples of the ring. Without a ring, each observation captures the stack as a read does.
+// Observes one thread at about 20 Hz: the main thread, or while that is dormant, a thread that does all the
+// work. The stack of a blocked thread is captured, and a running one has the samples of the ring. Without a
+// ring, each observation captures the stack as a read does.
 class Sampler {
  public:
   Sampler(ProcessPointer process, std::shared_ptr<ModuleCache> modules,
@@ -47,33 +48,57 @@ class Sampler {
 
   void run() {
     std::uniform_int_distribution interval(kMinInterval.count(), kMaxInterval.count());
-    ThreadTimes previous_times = read_thread_times(*process_, process_->get_pid());
-    for (TimePoint previous_time = Clock::now();;) {
+    select_thread(process_->get_pid());
+    main_cpu_time_ = previous_times_.running;
+    while (true) {
       std::this_thread::sleep_for(Duration(interval(random_)));
       if (state_->is_closed || process_->has_exited()) return;
-      const TimePoint now = Clock::now();
-      const Duration time = now - std::exchange(previous_time, now);
-      // First, because this thread may have taken the CPU of the sampled one, or of one that it waits for.
-      const std::optional<BlockedContext> context = read_blocked_context(*process_, process_->get_pid());
-      const ThreadTimes times = read_thread_times(*process_, process_->get_pid());
-      const ThreadTimes change = times - std::exchange(previous_times, times);
-      if (change.running < Duration()) return;  // The thread has exited.
-      if (change.running > Duration()) last_run_time_ = now;
-      const Status status = observe_thread(context, std::min(time, kMaxSampledTime));
-      const std::lock_guard lock(state_->mutex);
-      if (!status && status.error().code == ESRCH) continue;
-      state_->has_sample |= status.has_value();
-      if (!status) state_->last_error = status.error();
-      const Duration blocked_time = time - change.running - change.cpu_wait;
-      state_->tree.finish_interval(status && time <= kMaxSampledTime
-                                       ? IntervalTimes{change.running, blocked_time, change.cpu_wait}
-                                       : IntervalTimes{.unsampled = time});
+      sample_interval();
+      if (const pid_t thread_id = find_working_thread(); thread_id != thread_id_) select_thread(thread_id);
     }
   }
 
  private:
-  Status observe_thread(const std::optional<BlockedContext>& context, Duration time) {
-    const bool is_sampled = ring_ && !context;
+  void select_thread(pid_t thread_id) {
+    thread_id_ = thread_id;
+    previous_time_ = Clock::now();
+    previous_times_ = read_thread_times(*process_, thread_id);
+    ring_.reset();
+    has_tried_ring_ = false;
+  }
+
+  pid_t find_working_thread() {
+    const pid_t pid = process_->get_pid();
+    const Duration cpu_time =
+        (thread_id_ == pid ? previous_times_ : read_thread_times(*process_, pid)).running;
+    if (std::exchange(main_cpu_time_, cpu_time) != cpu_time) main_run_time_ = Clock::now();
+    if (!is_main_dormant()) dormant_frames_.clear();
+    return dormant_frames_.empty() ? pid : thread_chooser_.find_dominant_thread(*process_);
+  }
+
+  bool is_main_dormant() const { return Clock::now() - main_run_time_ > kDormantTime; }
+
+  void sample_interval() {
+    const TimePoint now = Clock::now();
+    const Duration time = now - std::exchange(previous_time_, now);
+    // First, because this thread may have taken the CPU of the sampled one, or of one that it waits for.
+    const bool is_running = !read_blocked_context(*process_, thread_id_);
+    const ThreadTimes times = read_thread_times(*process_, thread_id_);
+    const ThreadTimes change = times - std::exchange(previous_times_, times);
+    if (change.running < Duration()) return;  // The thread has exited.
+    const Status status = observe_thread(is_running, std::min(time, kMaxSampledTime));
+    const std::lock_guard lock(state_->mutex);
+    if (!status && status.error().code == ESRCH) return;
+    state_->has_sample |= status.has_value();
+    if (!status) state_->last_error = status.error();
+    const Duration blocked_time = time - change.running - change.cpu_wait;
+    state_->tree.finish_interval(status && time <= kMaxSampledTime
+                                     ? IntervalTimes{change.running, blocked_time, change.cpu_wait}
+                                     : IntervalTimes{.unsampled = time});
+  }
+
+  Status observe_thread(bool is_running, Duration time) {
+    const bool is_sampled = ring_ && is_running;
     auto address_space = open_address_space(*process_, *modules_);
     if (!address_space) return forward_error(address_space);
     if (ring_) ring_->take_samples([&](SampledStack& sample) { add_ring_sample(sample, *address_space); });
@@ -83,23 +108,33 @@ class Sampler {
                                                               truncated_count_ > sample_count_ / 10);
     if (needs_captures) ring_.reset();
     if (!needs_captures && !std::exchange(has_tried_ring_, true))
-      ring_ = SampleRing::create(process_->get_pid(), kSamplePeriod);
+      ring_ = SampleRing::create(thread_id_, kSamplePeriod);
     if (is_sampled) return {};
-    Result<CapturedThread> main_thread = capture_thread(*address_space, python, std::nullopt);
-    if (!main_thread) return forward_error(main_thread);
-    const std::optional<BlockedContext>& captured_context = main_thread->snapshot.blocked_context;
-    if (captured_context && captured_context->system_call == SYS_futex)
-      time = append_awaited_thread(*address_space, python, main_thread->stack, time);
+    Result<CapturedThread> thread = capture_thread(*address_space, python, thread_id_);
+    if (!thread) return forward_error(thread);
+    const std::optional<BlockedContext>& context = thread->snapshot.blocked_context;
+    if (context && context->system_call == SYS_futex) {
+      if (thread_id_ == process_->get_pid()) dormant_frames_ = thread->stack.frames;
+      time = append_awaited_thread(*address_space, python, thread->stack, time);
+    }
     // Each state has its exact time, so a thread that has woken meanwhile is no sample of the blocked one.
-    const std::lock_guard lock(state_->mutex);
-    if (captured_context || !ring_)
-      state_->tree.add_sample(captured_context ? ThreadState::kBlocked : ThreadState::kRunning,
-                              main_thread->stack, time);
+    if (!context && ring_) return {};
+    add_sample(context ? ThreadState::kBlocked : ThreadState::kRunning, std::move(thread->stack), time);
     return {};
   }
 
+  void add_sample(ThreadState state, unwind::Stack stack, Duration weight) {
+    if (thread_id_ != process_->get_pid()) {
+      stack.frames.insert(stack.frames.begin(), {.text = std::string(kThreadFrame)});
+      stack.frames.insert(stack.frames.begin(), dormant_frames_.begin(), dormant_frames_.end());
+    }
+    const std::lock_guard lock(state_->mutex);
+    if (state == ThreadState::kRunning && !ring_) state_->tree.mark_as_sampled_by_wall_time();
+    state_->tree.add_sample(state, stack, weight);
+  }
+
   static Result<CapturedThread> capture_thread(AddressSpace& address_space, PythonCapture& python,
-                                               std::optional<pid_t> thread_id) {
+                                               pid_t thread_id) {
     const CaptureOptions options{.thread_id = thread_id, .deadline = Clock::now() + kCaptureTimeout};
     auto threads = python.get_installation()
                        ? python.capture_threads(ThreadSelection::kMain, {}, {}, options)
@@ -113,7 +148,7 @@ class Sampler {
   Duration append_awaited_thread(AddressSpace& address_space, PythonCapture& python, unwind::Stack& stack,
                                  Duration time) {
     const std::optional<AwaitedThread> awaited =
-        thread_chooser_.choose_thread(*process_, Clock::now() - last_run_time_ > kDormantTime, random_);
+        thread_chooser_.choose_thread(*process_, thread_id_, is_main_dormant(), random_);
     const Result<CapturedThread> thread =
         awaited ? capture_thread(address_space, python, awaited->id) : make_error(ESRCH, "no thread");
     if (!thread) return time;
@@ -129,11 +164,10 @@ class Sampler {
   }
 
   void add_ring_sample(SampledStack& sample, AddressSpace& address_space) {
-    const unwind::Stack stack = unwind::unwind_stack(sample.registers, sample, address_space);
+    unwind::Stack stack = unwind::unwind_stack(sample.registers, sample, address_space);
     ++sample_count_;
     truncated_count_ += sample.has_missed && !stack.is_complete ? 1 : 0;
-    const std::lock_guard lock(state_->mutex);
-    state_->tree.add_sample(ThreadState::kRunning, stack, kSamplePeriod);
+    add_sample(ThreadState::kRunning, std::move(stack), kSamplePeriod);
   }
 
   const ProcessPointer process_;
@@ -141,7 +175,12 @@ class Sampler {
   const std::shared_ptr<Profiler::SharedState> state_;
   std::minstd_rand random_{static_cast<uint32_t>(process_->get_pid())};
   ThreadChooser thread_chooser_;
-  TimePoint last_run_time_;  // Of the main thread.
+  Duration main_cpu_time_{};
+  TimePoint main_run_time_;
+  std::vector<unwind::Frame> dormant_frames_;  // Of the main thread, while it is dormant on a futex.
+  pid_t thread_id_ = 0;
+  TimePoint previous_time_;
+  ThreadTimes previous_times_;
   std::unique_ptr<SampleRing> ring_;
   bool has_tried_ring_ = false;
   uint64_t sample_count_ = 0;

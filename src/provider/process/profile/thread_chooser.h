@@ -26,14 +26,20 @@ struct AwaitedThread {
   double cpu_wait_share = 0;  // Of the time in which it was runnable.
 };
 
+// CPU times count from the first call.
 class ThreadChooser {
  public:
-  // Draws one of the runnable threads. Without any, a dormant main thread gives way to the threads in
-  // proportion to their CPU time since the first call. Returns nothing for the main thread.
-  std::optional<AwaitedThread> choose_thread(const Process& process, bool is_main_dormant,
+  // Draws one of the runnable threads. Without any, a dormant thread gives way to the threads in proportion
+  // to their CPU time. Returns nothing for `waiting_thread` itself.
+  std::optional<AwaitedThread> choose_thread(const Process& process, pid_t waiting_thread, bool is_dormant,
                                              std::minstd_rand& random);
+  // Returns the thread that has nearly all of the CPU time, or else the main thread.
+  pid_t find_dominant_thread(const Process& process);
 
  private:
+  // Omits the threads without CPU time.
+  std::map<pid_t, ThreadTimes> read_changes(const Process& process);
+
   std::optional<std::map<pid_t, ThreadTimes>> first_times_;
 };
 
