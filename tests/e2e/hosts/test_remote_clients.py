@@ -3,6 +3,7 @@
 import json
 import signal
 import subprocess
+from contextlib import closing
 
 import pytest
 from host_network import HOME_DIRECTORY, HOSTS, SHARED_DIRECTORY
@@ -24,13 +25,16 @@ def network(network):
     network.run_command("tgfs", "down", SESSION_OPTION, host=HOST)
 
 
-@pytest.fixture
-def client(network):
+def start_client(network, address):
     install_python_client(network.get_path("python"))
     script = f"{SHARED_DIRECTORY}/python/client.py"
-    python_client = PythonClient(network.start_command("python3", script, ADDRESS, stdin=subprocess.PIPE))
-    yield python_client
-    python_client.close()
+    return closing(PythonClient(network.start_command("python3", script, address, stdin=subprocess.PIPE)))
+
+
+@pytest.fixture
+def client(network):
+    with start_client(network, ADDRESS) as python_client:
+        yield python_client
 
 
 def run_remote(network, *arguments, **options):
@@ -149,6 +153,19 @@ def test_open_group_continues_at_the_next_front_end(network, client):
     assert wait_until(lambda: client.evaluate("group.read().is_complete") is True)
     network.run_command("tgfs", "down", SESSION_OPTION, host=HOST)
     assert client.evaluate("group.read()") == "ENOTCONN"
+
+
+def test_open_group_continues_at_the_standby_of_a_lost_host(network):
+    primary, standby, *nodes = HOSTS[2:]
+    network.run_command("tgfs", "up", "--hosts", ",".join(nodes), "--standby", standby, host=primary)
+    try:
+        with start_client(network, f"ssh://{primary},{standby}/~/session") as client:
+            client.evaluate("(group := session.open('nodes/@all/system/version', timeout='60s'))")
+            with network.drop_packets([primary]):
+                wait_until(lambda: client.evaluate("group.read().is_complete") is True)
+    finally:
+        for host in (standby, primary):
+            network.run_command("tgfs", "down", host=host, expected_status=None)
 
 
 def test_exit_of_a_client_releases_its_groups(network, client):
