@@ -43,6 +43,11 @@ analysis of variance, by rank and period. A rank is named if both of these hold 
 1. It has more work, without CPU waits. Bonferroni's correction keeps the error of the whole job at 1%. In a balanced job, preemption does not change the work.
 2. It waits less. Otherwise ranks that never synchronize would be accused for having a free core.
 
+A first version accused two ranks of a balanced Open MPI job on shared cores, whose work ran in a second thread. That thread was captured at random instants,
+and its CPU waits were taken from all stacks alike. But a wait that yields has nearly all of them, so the ranks that waited most seemed to work least. Python and hosts without
+perf events have the same bias. A node now also reports how much work this can hide, and a rank must exceed the median of that upper bound. The bound alone missed
+the straggler of such a job in 3 of 3 runs, so a thread that has 90% of the CPU time beside a dormant main thread gets the ring, which samples by CPU time.
+
 A rank's most favorable period counts as its second, because among many ranks one pause is significant. Differences below 15% of the work are ignored:
 equal code on two cores can differ as much, and no test separates that.
 
@@ -53,6 +58,20 @@ The test assumes that periods are independent and roughly normal. A load that mo
 for that time.
 
 `bench/profile/accuracy` has 11 programs with a straggler and 10 without. They were written with knowledge of the rule, so they are no blind test.
+
+Each row is one run of 10 s for each program, with 4 ranks on 3 cores that a second such job and compilers also used.
+
+| rule | MPI, user | stragglers named, of 11 | balanced jobs accused, of 10 |
+| --- | --- | --- | --- |
+| Thresholds | MPICH, root | 8 | 6 |
+| The test, first version | MPICH, root; Open MPI, root | 11; 11 | 0; 0 |
+| The same | Open MPI, without samples of the kernel | 8 | 1 |
+| With the bound and the working thread | MPICH, root | 11 | 0 |
+| The same | Open MPI, without samples of the kernel | 9 | 0 |
+
+The last two misses were 30% more work, and a burst in every tenth step. In a PyTorch DDP job of 3 ranks, it named a slow loader and a larger batch, and nobody in two balanced runs.
+A read of 32,000 simulated profiles on 3 loaded cores took 354-479 ms with the thresholds and 308-548 ms now, in three alternating series of three. The run at 512,000 ranks and the cost
+for LAMMPS were not repeated.
 
 ## Measured with the thresholds
 

@@ -47,3 +47,8 @@ commands are therefore sampled as a further step. They are not sampled otherwise
 
 A reader of version 2 shows an unknown verdict as `undetermined`. So a `stalled` report has version 3, which that reader refuses, and every other report keeps
 version 2.
+
+## Steps between two searches
+
+No search interval sees every step, so `watch` asks `sacct` before it ends a job, and counts a step that has ended within `--after` as progress. The batch script's reaped
+children would need no accounting, but a monitor loop in the script would then hide every hang. The query was tested with a mock of `sacct`, not with slurmdbd.
