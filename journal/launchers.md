@@ -55,11 +55,14 @@ half of them BusyBox with gzip, and half glibc without. Every read had all 64 ra
 The kernel's quota of 200 keys for a user limits that cluster to about 100 pods. 400 hosts that were PID namespaces, through a template, took 3.8 s
 and 1.7 s (one run).
 
+The table's `down` logged in to every pod. It now skips those that have confirmed and ran no relay or front end: 0.5-0.8 s in four runs, not alternated.
+
 ## What the real systems showed, and the mocks had not
 
 - `flux exec` buffers standard output until it exits, so no greeting arrived. The agent now writes to standard error there.
 - `kubectl exec` did not exit with its command while input was unread. A failed copy thus cost the whole timeout, and lost its cause. The
   script now reports a failure as a message.
+- Clients of the forwarder all had one identity, and so one `results/last`. A file in the directory now marks them as remote.
 - A command in a container inherits `RANK` and has no parent, so the gateway made rank 0 ambiguous.
 
 ## Next

@@ -19,7 +19,7 @@ Result<std::shared_ptr<Connection>> Connection::open(const std::string& session_
   auto connection = std::make_shared<Connection>(
       std::move(*socket), should_reconnect ? *connect : client_protocol::Channel::Connector(),
       std::move(wakeup));
-  if (is_remote_session(resolve_session_path(session_directory))) connection->channel_.mark_as_remote();
+  if (has_remote_front_end(resolve_session_path(session_directory))) connection->channel_.mark_as_remote();
   return connection;
 }
 

@@ -65,7 +65,7 @@ Status run_mount(const DaemonOptions& options, Startup& startup) {
                                        {.mount_point = options.mount_point,
                                         .has_small_results = options.is_local_session,
                                         .ends_with_session = startup.is_detached(),
-                                        .is_remote = !session});
+                                        .is_remote = !session || has_remote_front_end(session->get_path())});
   if (!mount) return forward_error(mount);
   if (!options.log_file.empty() || session)
     std::ignore =

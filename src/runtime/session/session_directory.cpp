@@ -61,8 +61,9 @@ std::optional<pid_t> find_lock_holder(const FileDescriptor& file, struct flock l
 
 // Indexed by SavedState.
 constexpr std::array kFileNames = {
-    "address",    "epoch",  "roster",       "mount_point",     "key_path",           "key",
-    "key_grants", "socket", "launch_hosts", "launch_workload", "replaced_front_end", "launch_plan"};
+    "address",    "epoch",  "roster",           "mount_point",  "key_path",        "key",
+    "key_grants", "socket", "forwarded_socket", "launch_hosts", "launch_workload", "replaced_front_end",
+    "launch_plan"};
 
 std::string get_marker_path(const std::string& directory) { return directory + "/" + kMarkerName; }
 
@@ -151,6 +152,11 @@ std::string resolve_session_path(const std::string& option) {
 bool is_remote_session(const std::string& path) {
   std::error_code error;
   return is_session_address(path) || std::filesystem::is_regular_file(path, error);
+}
+
+bool has_remote_front_end(const std::string& path) {
+  const char* name = kFileNames[static_cast<size_t>(SavedState::kForwarded)];
+  return is_remote_session(path) || access(fmt::format("{}/{}", path, name).c_str(), F_OK) == 0;
 }
 
 Result<SessionDirectory> SessionDirectory::open(const std::string& option) {

@@ -20,6 +20,8 @@ namespace tgfs {
 std::string resolve_session_path(const std::string& option);
 // Whether that result is an address or the file of a credential. SessionDirectory refuses both with EREMOTE.
 bool is_remote_session(const std::string& path);
+// Whether a client of that result reaches a front end on another host, also through a directory's socket.
+bool has_remote_front_end(const std::string& path);
 
 // The files that let a later command continue or end a session, in the order in which `clear_state` removes
 // them.
@@ -32,6 +34,7 @@ enum class SavedState : uint8_t {
   kKey,
   kKeyGrants,
   kSocket,
+  kForwarded,  // Empty. The socket leads to a front end on another host.
   kStepHosts,  // The node list of srun.
   kWorkload,
   kReplacement,  // Why the supervisor has replaced a front end, until `tgfs up` has reported that.

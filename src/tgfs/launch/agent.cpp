@@ -156,7 +156,9 @@ Result<AgentRequest> read_request(const PublicKey& key) {
     return forward_error(written);
   std::optional<AgentRequest> request = parse_request(read_input_line());
   if (!request)
-    return make_error(EBADMSG, "standard input has no valid launch request of tgfs {}", TGFS_VERSION);
+    return make_error(EBADMSG,
+                      "standard input has no valid launch request of tgfs {}; the launcher must forward it",
+                      TGFS_VERSION);
   return std::move(*request);
 }
 

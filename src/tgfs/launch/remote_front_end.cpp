@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "base/common/child_process.h"
+#include "client/connection.h"
 #include "runtime/client_protocol/unix_socket.h"
 #include "runtime/session_connector/tunnel_control.h"
 #include "tgfs/command/command.h"
@@ -111,6 +112,17 @@ Status read_tunnel_state(const FileDescriptor& control) {
   return *state ? Status(tl::unexpected(**state)) : Status();
 }
 
+// As a front end does when its directory is deleted.
+Status shut_down_through_tunnel(const FileDescriptor& control) {
+  Result<DescriptorPair> sockets = create_socket_pair(SOCK_STREAM | SOCK_NONBLOCK);
+  if (!sockets) return forward_error(sockets);
+  if (Status sent = send_stream(control.get(), sockets->second); !sent) return sent;
+  Connection connection(std::move(sockets->first), nullptr, FileDescriptor());
+  return connection
+      .send_request(client_protocol::ShutDownRequest{StopPolicy::kResumeProven}, kDefaultLaunchTimeout)
+      .map([](const ShutdownReport& /*report*/) {});
+}
+
 }  // namespace
 
 Result<std::string> start_remote_front_end(const SessionDirectory& session, const LaunchPlan& plan) {
@@ -188,9 +200,10 @@ Status run_forwarder(const SessionDirectory& session) {
   if (!lock) return forward_error(lock);
   // As each front end does, so that a saved shutdown is outdated.
   const Result<FileDescriptor> listener =
-      read_tunnel_state(control).and_then([&] { return session.increment_epoch(); }).and_then([&](uint64_t) {
-        return client_protocol::listen_on_socket(session.get_socket_path());
-      });
+      read_tunnel_state(control)
+          .and_then([&] { return session.save_state(SavedState::kForwarded, ""); })
+          .and_then([&] { return session.increment_epoch(); })
+          .and_then([&](uint64_t) { return client_protocol::listen_on_socket(session.get_socket_path()); });
   if (!listener) return forward_error(listener);
   std::ignore = write_output(fmt::format("ready {}\n", session.get_socket_path()));
   std::array<pollfd, 2> requests = {{{listener->get(), POLLIN}, {control.get(), POLLIN}}};
@@ -199,7 +212,7 @@ Status run_forwarder(const SessionDirectory& session) {
     if (const FileDescriptor stream{accept4(listener->get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)})
       std::ignore = send_stream(control.get(), stream);
   }
-  return {};
+  return session.is_deleted() ? shut_down_through_tunnel(control) : Status();
 }
 
 }  // namespace tgfs

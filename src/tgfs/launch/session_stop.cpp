@@ -9,6 +9,7 @@
 #include "provider/process/stop_table.h"
 #include "runtime/session/dead_mount.h"
 #include "tgfs/command/command.h"
+#include "tgfs/launch/agent.h"
 #include "tgfs/launch/daemon_start.h"
 #include "tgfs/launch/exit_delivery.h"
 #include "tgfs/launch/launch_record.h"
@@ -122,15 +123,20 @@ class SessionShutdown {
     const Result<NameSet> unresolved = NameSet::parse(report->unresolved_nodes);
     unresolved_paths_ = report->unresolved_paths;
     if (plan_.kind == SessionKind::kSimulated) return {};
+    // A node server that has confirmed exits by itself, so a login only waits for that.
+    const bool is_login_cheap = plan_.has_launcher() && plan_.remote.launcher_command.empty();
     for (const DaemonStatus& status : *daemons) {
       const DaemonIdentity& daemon = status.identity;
       const bool is_node = daemon.role == Role::kNode;
-      Remnant remnant{.needs_login = is_node && plan_.has_launcher(),
+      Remnant remnant{.needs_login = is_node && is_login_cheap,
                       .is_unconfirmed = is_node && unconfirmed && unconfirmed->contains(daemon.name)};
       remnant.is_unresolved = !remnant.is_unconfirmed && unresolved && unresolved->contains(daemon.name);
       // No relay confirms.
       if (!is_node || remnant.is_unconfirmed || remnant.is_unresolved) remnant.daemons = {daemon};
       remnants_[daemon.name] = std::move(remnant);
+    }
+    for (const std::string& host : plan_.has_launcher() ? plan_.hosts : HostList()) {
+      if (remnants_.contains(get_relay_name(host))) remnants_[host].needs_login = true;
     }
     return {};
   }

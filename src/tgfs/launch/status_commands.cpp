@@ -88,11 +88,17 @@ Result<SessionStatus> query_status(const CommandContext& context, Duration wait_
                          *counters};
   }
   const std::string address = session->load_state(SavedState::kAddress).value_or("");
-  const std::optional<LaunchPlan> plan = load_launch_record(*session).plan;
+  const LaunchRecord record = load_launch_record(*session);
+  const std::optional<LaunchPlan>& plan = record.plan;
   const bool is_single_host = plan && plan->is_single_host();
+  std::vector<std::string> remote_directories;
+  for (const RemoteFrontEnd& front_end : record.front_ends) {
+    if (!front_end.address.empty()) remote_directories.push_back(front_end.host + ':' + front_end.directory);
+  }
   return SessionStatus{{{"status", health},
                         {"session", session->get_path()},
                         {"address", address},
+                        {"remote_front_ends", fmt::format("{}", fmt::join(remote_directories, " "))},
                         {"logs", session->get_log_directory()},
                         {"logs_on_other_hosts", is_single_host ? "" : get_host_log_directory()},
                         {"logs_in_namespace", "log, nodes/NODE/system/log, nodes/NODE/logs/"},

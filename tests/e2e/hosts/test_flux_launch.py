@@ -58,7 +58,7 @@ def test_daemons_start_on_the_nodes_of_the_job_and_see_its_ranks(network, flux_n
     report = network.read_group(f"jobs/{job}/@all:format=json/stack")
     assert (report["status"], report["members"]["ok"]) == ("complete", "0-4")
     network.run_command(*WITH_FLUX, "tgfs", "down")
-    assert not network.list_tgfs_processes()
+    wait_until(lambda: not network.list_tgfs_processes(), "the exit of every tgfs process")
 
     network.run_command(*WITH_FLUX, "tgfs", "up", "--flux-job", job_id)
     network.run_command(*WITH_FLUX, "flux", "cancel", job_id)

@@ -195,6 +195,25 @@ def test_mount_reaches_the_front_end_in_a_pod(cluster):
     assert f"{SHARED_DIRECTORY}/mnt" not in cluster.network.run_command("cat", "/proc/mounts").stdout
 
 
+def test_login_sessions_have_their_own_last_result(cluster):
+    cluster.set_pods(make_pod("n1"), make_pod("n01"))
+    cluster.start_session()
+    script = """
+        tgfs write nodes/@n1/proc/1/ctl resume
+        setsid --wait tgfs write nodes/@all/proc/1/ctl resume
+        tgfs read results/last >&2
+    """
+    command = ["TGFS_SESSION=/run/session", "sh", "-c", script]
+    assert cluster.network.run_command(*command, as_root=True).stderr == "complete: 1 of 1 members ok\n"
+
+
+def test_deletion_of_the_session_directory_ends_the_daemons_in_the_pods(cluster):
+    cluster.set_pods(make_pod("n1"), make_pod("n01"))
+    cluster.start_session()
+    cluster.network.run_command("rm", "-r", "/run/session", as_root=True)
+    wait_until(lambda: not cluster.network.list_tgfs_processes(), "the exit of every tgfs process")
+
+
 def test_down_continues_a_paused_front_end_in_a_pod(cluster):
     cluster.set_pods(make_pod("n1"), make_pod("n01"))
     cluster.start_session()

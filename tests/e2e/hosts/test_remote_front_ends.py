@@ -46,6 +46,7 @@ def test_user_option_needs_root_and_an_account(network):
 def test_standby_serves_its_host_and_ends_with_the_session(network):
     output = network.run_command("tgfs", "up", "--hosts", "cn[5-6]", "--standby", "n1").stdout
     assert f"standby: n1:{HOME_DIRECTORY}/session" in output
+    assert f"remote_front_ends: n1:{HOME_DIRECTORY}/session" in network.run_command("tgfs", "status").stdout
     assert "nodes_up: 2" in network.run_command("tgfs", "status", host="n1").stdout
     network.run_command("tgfs", "down")
     assert network.run_command("find", "session", "-name", "key", host="n1").stdout == ""

@@ -46,9 +46,13 @@ def test_flux_job_addresses_each_node_by_its_index(network):
     network.run_command(WITH_MOCKS, "FLUX_URI=local:///instance", "tgfs", "up", "--flux-job", "ƒNH")
     daemons = network.get_daemons()
     assert [daemons[host]["host"] for host in ("cn5", "cn6", "n1")] == ["cn5", "cn6", "n1"]
-    network.run_command(WITH_MOCKS, "FLUX_URI=local:///other", "tgfs", "down")
+    network.run_command("kill", "-STOP", daemons["cn5"]["pid"], host="cn5")
+    network.run_command(WITH_MOCKS, "FLUX_URI=local:///other", "tgfs", "down", expected_status=3)
     calls = network.get_path("flux_calls").read_text().splitlines()
-    assert [call.split()[:2] for call in calls[1:]] == [["local:///instance", "exec"]] * 6
+    assert {call.split()[0] for call in calls} == {"local:///instance"}
+    assert sorted(call.split()[4] for call in calls if " exec --jobid" in call) == [
+        f"--rank={index}" for index in (0, 1, 1, 2)
+    ]
 
 
 def test_pbs_job_starts_through_ssh(network):
