@@ -17,7 +17,7 @@ those of torchrun or Kubernetes can. `simulate --scale 32000 --shuffle` shows it
 
 Every node still sends its record at every open, so the table is never older than the open. Only what follows from the records is cached: the table, the
 duplicate claims, the folded names and their encoding in a checkpoint. Missing nodes, earlier ambiguities, a job's earlier size and the quorum are applied to each open. A change of one node
-builds the whole table again. States below 4 KiB bypass the cache, since the digest of each node would cost more than their table.
+builds the whole table again. Open groups with one table count it once in the memory budget: it has 21 MB at 160,000 shuffled nodes. States below 4 KiB bypass the cache, since the digest of each node would cost more than their table.
 
 ## Result
 

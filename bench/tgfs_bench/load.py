@@ -109,7 +109,7 @@ def run_client(paths: list[Path], seed: int, end_time: float) -> list[tuple[int,
 
 
 def measure_clients(client: TimedClient, arguments: argparse.Namespace) -> Json:
-    """256 clients that read ranges of ranks with --filter, --where and Zipf frequencies, for a tenth of --samples in seconds."""
+    """256 clients that read ranges of ranks with Zipf frequencies, for a tenth of --samples in seconds."""
     cluster, generator = client.cluster, random.Random(arguments.seed)
     ranks = range(client.model.rank_count)
     selections = [ranks, *(range(*sorted(generator.sample(ranks, 2))) for _ in range(SELECTOR_COUNT - 1))]
@@ -158,9 +158,11 @@ def read_periodically(paths: list[Path], period_s: float, end_time: float) -> li
 
 
 def measure_mixed_load(client: TimedClient, arguments: argparse.Namespace) -> Json:
-    """16 readers of a job without a pause, beside 1,000 jobs that are each read every 10 s. Lasts as `clients`."""
+    """16 readers of one job beside 1,000 jobs that are read every 10 s, for as long as `clients` runs."""
     cluster = client.cluster
-    job_paths = [cluster.mount / cluster.get_job_path("stack", job=f"job{index}") for index in range(JOB_COUNT)]
+    job_paths = [
+        cluster.mount / cluster.get_job_path("stack", job=f"job{index}") for index in range(JOB_COUNT)
+    ]
     end_time = time.monotonic() + arguments.samples / 10
     tasks = [([cluster.mount / client.path], 0.0, end_time)] * READER_COUNT
     tasks += [(job_paths[index::SAMPLER_COUNT], SAMPLE_PERIOD_S, end_time) for index in range(SAMPLER_COUNT)]

@@ -164,7 +164,7 @@ class Listing:
 
 
 def _extract_long_sets(text: bytes) -> tuple[bytes, dict[str, str]]:
-    """Replace each long value of "members" with a key, because the JSON parser is slow at megabytes of ranks."""
+    """Replace each long value of "members" with a key, because the JSON parser is slow at those."""
     pieces: list[bytes] = []
     sets: dict[str, str] = {}
     copied_size = end = 0

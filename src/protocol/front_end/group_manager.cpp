@@ -243,10 +243,9 @@ void GroupManager::run_open(const Path& path, OpenMode mode, bool is_batch, Call
                const OperationQueues::QueueId queue = queues_.create_queue(group->id);
                const auto membership =
                    first_reads_.share_membership(first_read.get(), std::move(group->membership));
-               const uint64_t storage_bytes = count_storage_bytes(*membership);
-               auto reservation = reserve_memory(resources_.budget, storage_bytes);
+               auto reservation = resources_.memberships.reserve_membership(*membership);
                if (!reservation && fallback_budget)
-                 reservation = reserve_memory(fallback_budget, storage_bytes);
+                 reservation = reserve_memory(fallback_budget, count_storage_bytes(*membership));
                on_done(std::move(reservation).map([&](SharedReservation memory) {
                  return SharedOpen{{.files = {.group = group->id},
                                     .membership = membership,

@@ -37,6 +37,26 @@ void MembershipCache::add_builder(const Digest& key, const MembershipBuilder& bu
   while (entries_.size() > kMaxEntryCount || byte_count_ > max_bytes) evict_oldest_entry();
 }
 
+Result<SharedReservation> MembershipCache::reserve_membership(const Membership& membership) {
+  constexpr uint64_t kMinSharedBytes = 64 << 10;
+  const NameTable& names = membership.table.names;
+  const uint64_t name_bytes = names.count_storage_bytes();
+  const uint64_t byte_count = count_storage_bytes(membership);
+  if (name_bytes < kMinSharedBytes) return reserve_memory(budget_, byte_count);
+  std::erase_if(name_reservations_, [](const auto& entry) { return entry.second.expired(); });
+  std::weak_ptr<MemoryReservation>& entry = name_reservations_[&names.get_sorted_names()];
+  SharedReservation shared = entry.lock();
+  if (!shared) {
+    const auto memory = reserve_memory(budget_, name_bytes);
+    if (!memory) return memory;
+    shared = {std::make_shared<std::pair<NameTable, SharedReservation>>(names, *memory), memory->get()};
+    entry = shared;
+  }
+  return reserve_memory(budget_, byte_count - name_bytes).map([&shared](SharedReservation own) {
+    return attach_reservation(std::move(own), std::move(shared));
+  });
+}
+
 void MembershipCache::evict_older_half() {
   const std::lock_guard lock(mutex_);
   for (size_t count = 0; count < kMaxEntryCount / 2 && !entries_.empty(); ++count) evict_oldest_entry();

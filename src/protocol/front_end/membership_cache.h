@@ -3,6 +3,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <memory>
 #include <mutex>
 
@@ -24,6 +25,10 @@ class MembershipCache final : private EvictableMemory {
   std::optional<MembershipBuilder> find_builder(const Digest& key);
   void add_builder(const Digest& key, const MembershipBuilder& builder);
 
+  // Returns a reservation for `membership`. Those of all memberships with one table of names count it once.
+  // For the state machine's thread.
+  Result<SharedReservation> reserve_membership(const Membership& membership);
+
  private:
   struct Entry {
     Digest key;
@@ -38,6 +43,8 @@ class MembershipCache final : private EvictableMemory {
   std::mutex mutex_;
   std::list<Entry> entries_;  // The most recently used one first.
   uint64_t byte_count_ = 0;
+  // Each also keeps its table, so no other table can have that address.
+  std::map<const SortedNames*, std::weak_ptr<MemoryReservation>> name_reservations_;
 };
 
 }  // namespace tgfs

@@ -17,8 +17,9 @@ run_command python3 - $((trigger ? 4 : 0)) << 'END'
 import contextlib, os, sys, tgfs
 files = [open(f"mnt/jobs/job/{rank}/status") for rank in range(int(sys.argv[1]))]
 session, groups = tgfs.Session(), []
+# Equal groups would share their table of members.
 with contextlib.suppress(OSError):
-    while len(groups) < 16: groups.append(session.open("jobs/job/@all/stack", timeout="20s"))
+    while len(groups) < 16: groups.append(session.open(f"jobs/job/@{len(groups)}-63999/stack", timeout="20s"))
 print("open groups:", len(groups), flush=True)
 os.write(os.open("mnt/jobs/job/@all:timeout=20s/ctl", os.O_WRONLY), b"resume")
 END

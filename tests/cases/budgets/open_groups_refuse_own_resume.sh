@@ -19,8 +19,9 @@ run_command python3 - "$trigger" << 'END'
 import contextlib, sys, tgfs
 session, groups = tgfs.Session(), []
 files = [session.open_file(f"jobs/job/{rank}/status") for rank in range(4)]
+# Equal groups would share their table of members.
 with contextlib.suppress(OSError):
-    while len(groups) < 8: groups.append(session.open("jobs/job/@all/stack", timeout="20s"))
+    while len(groups) < 8: groups.append(session.open(f"jobs/job/@{len(groups)}-511999/stack", timeout="20s"))
 print("open groups:", len(groups), flush=True)
 writer = session if sys.argv[1] == "1" else tgfs.Session()
 try:

@@ -19,8 +19,9 @@ expect_status 0
 run_command python3 - << 'END'
 import contextlib, subprocess, sys, tgfs
 session, groups = tgfs.Session(), []
+# Equal groups would share their table of members.
 with contextlib.suppress(OSError):
-    while len(groups) < 8: groups.append(session.open("jobs/job/@all/stack", timeout="20s"))
+    while len(groups) < 8: groups.append(session.open(f"jobs/job/@{len(groups)}-511999/stack", timeout="20s"))
 print("open groups:", len(groups), flush=True)
 sys.exit(subprocess.call(["tgfs", "write", "jobs/job/@all:timeout=20s/ctl", "resume"]))
 END

@@ -80,6 +80,20 @@ TEST_F(OpenStatesTest, UnchangedJobSharesItsTableInAnyGrouping) {
   EXPECT_FALSE(share_names(first, open_group(&cache_, history)));
 }
 
+TEST_F(OpenStatesTest, OpenGroupsCountASharedTableOnce) {
+  JobHistory history(roster_);
+  const Membership first = open_group(&cache_, history);
+  const uint64_t byte_count = count_storage_bytes(first);
+  SharedReservation first_memory = cache_.reserve_membership(first).value();
+  EXPECT_EQ(budget_->get_used_bytes(), byte_count);
+  SharedReservation second_memory = cache_.reserve_membership(open_group(&cache_, history)).value();
+  EXPECT_EQ(budget_->get_used_bytes(), 2 * byte_count - first.table.names.count_storage_bytes());
+  first_memory.reset();
+  EXPECT_EQ(budget_->get_used_bytes(), byte_count);
+  second_memory.reset();
+  EXPECT_EQ(budget_->get_used_bytes(), 0);
+}
+
 TEST_F(OpenStatesTest, EveryChangeShowsInTheNextOpen) {
   JobHistory history(roster_);
   JobHistory expected_history(roster_);
