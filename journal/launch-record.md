@@ -29,3 +29,8 @@ Dropping `tgfsd` by hand would remove the last two, but it is a released interfa
 
 Wrong guess: with its full identity in the table, `down` also killed a paused node that the user had removed. That node now gets only an exit
 message, as before.
+
+## Next
+
+`up` is not yet a loop toward the plan: it refuses a running session, and after a recovery it starts node servers only if none is left. With the
+table, it could log in to just the hosts that are down. That changes released behavior, and several recovery cases rely on a dead node staying dead.

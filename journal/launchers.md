@@ -69,3 +69,5 @@ The table's `down` logged in to every pod. It now skips those that have confirme
 
 The first copy moves 13-30 MB a pod through the API server: 7 GB or more for 512 pods. Pods could fetch it from one another, but a shell can
 only do that without authentication or encryption. A small static bootstrap program with TLS would allow a tree.
+
+The diagnosis names pods, where an operator acts on their nodes. The query has each pod's `nodeName`, but nothing carries it to a report yet.

@@ -120,13 +120,14 @@ std::string read_session_id(const std::string& session_directory) {
 }
 
 void add_launch_options(CLI::App& command, std::vector<std::string>& launch_arguments) {
+  static constexpr const char* kGroup = "Temporary session (see `tgfs up`)";
   const auto add_option = [&](const std::string& name, const char* type_name, const char* description) {
     const auto append_argument = [&launch_arguments, name](const std::string& value) {
       launch_arguments.insert(launch_arguments.end(), {name, value});
     };
     command.add_option_function<std::string>(name, append_argument, description)
         ->type_name(type_name)
-        ->group("Temporary session (see `tgfs up`)");
+        ->group(kGroup);
   };
   add_option("--hosts", "SET", "The job's hosts.");
   add_option("--hostfile", "FILE", "The job's host file.");
@@ -141,6 +142,12 @@ void add_launch_options(CLI::App& command, std::vector<std::string>& launch_argu
   add_option("--launcher-command", "TEMPLATE", "Runs the appended command on {host}.");
   add_option("--front-end-host", "HOST", "The one of the hosts that runs the front end.");
   add_option("--network", "CIDR", "The network of the daemons.");
+  add_option("--remote-tgfs", "PATH", "The tgfs program on the hosts.");
+  command
+      .add_flag_callback(
+          "--copy-programs", [&launch_arguments] { launch_arguments.emplace_back("--copy-programs"); },
+          "Copies tgfs to the hosts.")
+      ->group(kGroup);
 }
 
 }  // namespace tgfs::stacks

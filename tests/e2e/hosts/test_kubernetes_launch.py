@@ -177,6 +177,8 @@ def test_front_end_runs_in_the_first_usable_pod_and_sees_only_the_ranks(cluster)
             assert cluster.run_tgfs("up").stdout.startswith("recovered")
             assert "2 ranks in 1 class" in cluster.run_tgfs("stacks").stdout
             cluster.run_tgfs("down")
+            options = ["--kubernetes=app=train", "--hosts=n1,n01", "--copy-programs"]
+            assert "2 ranks in 1 class" in cluster.run_tgfs("stacks", *options).stdout
         wait_until(lambda: network.run_command("ps", "-o", "state=", "-C", "rank").stdout == "S\nS\n")
         assert cluster.run_in_root("n1", "find tmp -name key") == ""
     finally:
