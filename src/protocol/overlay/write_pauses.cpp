@@ -38,7 +38,7 @@ Duration WritePauses::grant_pause(Duration expected_duration, TimePoint now) {
   debt_end_ = std::max(debt_end_, now);
   const TimePoint start = std::max(pause_end_, now);
   const auto credit = std::chrono::duration_cast<Duration>((now + kMaxDebt - debt_end_) / kDebtFactor);
-  TimePoint end = std::min(now + expected_duration, start + credit);
+  TimePoint end = std::min(now + std::min(expected_duration, kMaxPause), start + credit);
   // Invariant: reads leave a write the second half of its timeout.
   for (const auto& [id, half_time] : write_half_times_) end = std::min(end, half_time);
   if (end > start) debt_end_ += std::chrono::duration_cast<Duration>((end - start) * kDebtFactor);
