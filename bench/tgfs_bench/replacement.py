@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -76,5 +77,8 @@ def measure_takeovers(client: TimedClient, arguments: argparse.Namespace) -> Jso
             standby = stack.enter_context(contextlib.closing(Session()))
             start_standby(standby, primary)
             latencies_s[fault].append(_time_takeover(client, primary, standby, fault))
+            # `tgfs down` would start a front end for the lost one. The daemons end with the cluster's directory.
+            if primary is not client.cluster:
+                shutil.rmtree(primary.session_directory)
             primary = standby
     return figures | {fault: summarize_latencies(values) for fault, values in latencies_s.items()}
