@@ -49,6 +49,7 @@ BENCHMARKS = {
     "one-rank": load.measure_one_rank,
     "relay-faults": faults.measure_relay_faults,
     "front-end-faults": replacement.measure_front_end_faults,
+    "takeover": replacement.measure_takeovers,
     "hung-nodes": faults.measure_hung_nodes,
     "hedging": hedging.measure_hedging,
     "transfer": contents.measure_stack_transfer,
@@ -111,8 +112,9 @@ def run_benchmark(arguments: argparse.Namespace, node_count: int) -> None:
 def main() -> None:
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))  # Unwinds, and so ends the cluster.
     arguments = parse_arguments()
-    if arguments.benchmark in ("network", "broadcast"):
+    if arguments.benchmark in ("network", "broadcast", "takeover"):
         bridged_hosts.enter_namespaces()
+        bridged_hosts.run_ip_commands(["link set lo up"])
     if arguments.benchmark == "workload":
         print(json.dumps(cluster_options.load_workload(arguments, arguments.nodes[0])))
     elif arguments.benchmark == "plot":
