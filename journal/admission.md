@@ -76,6 +76,8 @@ that select that rank then run alone.
 
 ## Paced writes
 
+[Pauses](bulk-messages.md#pauses-instead-of-pacing) have replaced this design.
+
 With priority for small messages on each link, a read beside the copy still had a p99 of 2.3 s. The copy is 4 GB through TLS, and takes all cores.
 
 | design | setup | read p50 / p99 in ms | one copy in s |

@@ -31,3 +31,28 @@ Two alternating runs of three operations each, on 4 cores of a loaded machine, a
 **What failed.** The first version made `large_read_fails_other_reads.sh` fail. The kernel's buffer had held half of the fetch window
 outside the memory budget. In the link's queue the window counted in full, and took the 8 MiB that a large read leaves to other reads. The
 first 4 MiB of a daemon's queued bulk messages therefore do not count.
+
+## Pauses instead of pacing
+
+[Pacing](admission.md#paced-writes) made each copy four times slower for 10 s after any read, also after the launch's own, and still missed its target. Now a
+write runs at full speed, and stops while a read crosses the tree. The front end puts the expected duration of the read into its request, and each relay sends no
+large request for that long. A relay cannot use its own part of the read instead, because the other subtrees share the processors and links for longer.
+Pauses take at most two thirds of the time, and end when a write has used half of its timeout.
+
+800 nodes on 5 cores of a loaded Xeon, `tgfs cp` of 2 MiB into tmpfs, and a read every 50 ms on average. One run each; a read alone took 11-24 ms (p50).
+
+| design | one copy in s | read p50 / worst in ms |
+| --- | --- | --- |
+| Paced | 4.7-5.1 | 23 / 109 |
+| Neither | 1.1 | 147 / 259 |
+| Pauses, with all links of a relay advancing together | 1.6-2.2 | 49 / 245 |
+| One link at a time, without pauses | 1.7-2.0, on a busier machine | 98 / 332 |
+| **Pauses, and one link at a time** | 1.4-1.6; 1.6-2.2 | 28 / 101; 32 / 168 |
+
+**The wrong guess** was that a pause empties the tree. With all links advancing together, each node has input when the read arrives, and all nodes write their files at
+the same moment. `BackgroundSender` therefore finishes one link before it starts the next.
+
+One or two reads during each copy remain slow. The probable cause is its first and last request, which are small, but make each node create, flush and rename a file.
+
+Chunks now leave four at a time with `MSG_MORE`, and are copied twice less. At 512 nodes, a copy without readers took 0.84-0.89 s, against 1.07 before (unpaced)
+and 0.73-0.85 for 0.4.0. Bursts of 2, 8 and 16 chunks were no faster.

@@ -10,6 +10,7 @@ from tgfs_bench import (
     bridged_hosts,
     cluster_options,
     contents,
+    cpu_comparison,
     diagnosis,
     events,
     faults,
@@ -79,6 +80,10 @@ def parse_arguments() -> argparse.Namespace:
     broadcast_parser = subparsers.add_parser("broadcast", help=description, description=description)
     cluster_options.add_options(broadcast_parser)
     large_files.add_broadcast_options(broadcast_parser)
+    description = cpu_comparison.compare_cpu_time.__doc__
+    compare_parser = subparsers.add_parser("compare-cpu", help=description, description=description)
+    cluster_options.add_options(compare_parser)
+    cpu_comparison.add_options(compare_parser)
     plot_parser = subparsers.add_parser("plot", help="Plot the output of `main` against the node count.")
     plot_parser.add_argument("input", type=Path, help="the saved output of `main`")
     plot_parser.add_argument("output", type=Path, help="the image to write, such as latency.svg")
@@ -101,6 +106,8 @@ def run_benchmark(arguments: argparse.Namespace, node_count: int) -> None:
         figures["floor"] = main_job.run_floor(arguments, workload)
     if arguments.benchmark == "network":
         figures |= network_faults.measure_network_faults(arguments, workload)
+    elif arguments.benchmark == "compare-cpu":
+        figures |= cpu_comparison.compare_cpu_time(arguments, workload)
     elif arguments.benchmark == "broadcast":
         figures |= large_files.measure_broadcast(arguments, workload)
     else:
