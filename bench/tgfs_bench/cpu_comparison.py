@@ -19,7 +19,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
 
 
 def compare_cpu_time(arguments: argparse.Namespace, workload: Json) -> Json:
-    """The CPU time of an open plus read in us a node, for each cluster of two builds. The clusters take turns."""
+    """The CPU time of an open plus read in us a node, for clusters of two builds that take turns."""
     programs = {"baseline": arguments.baseline, "tgfs": arguments.tgfs}
     with contextlib.ExitStack() as stack:
         clusters = []
