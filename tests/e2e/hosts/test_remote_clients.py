@@ -88,7 +88,9 @@ def test_latest_report_is_that_of_the_callers_process_session(network):
 def test_small_reads_continue_one_result(network, client):
     client.evaluate("(file := session.open_file('jobs/sim/@all:filter=concat/stack', os.O_RDONLY))")
     size = client.evaluate("len(file.read_bytes())")
-    text = client.evaluate(f"b''.join(file.read_range(offset, 100) for offset in range(0, {size + 300}, 100)).decode()")
+    text = client.evaluate(
+        f"b''.join(file.read_range(offset, 100) for offset in range(0, {size + 300}, 100)).decode()"
+    )
     path = "jobs/sim/@all:filter=concat/stack"
     assert text == network.run_command("tgfs", "read", SESSION_OPTION, path, host=HOST).stdout
 
