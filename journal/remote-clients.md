@@ -16,6 +16,8 @@ Each stream has offsets and a window, and a new link repeats what has no acknowl
 tunnel takes a new ID there, the gateway resets the stream, and `Channel` restores its files as after any replacement.
 
 After 1.5 s of silence the tunnel dials again, but keeps the old link until the new one has responded. A slow link therefore costs a login, and no data.
+After a kill of ssh, a read on an open descriptor took 0.15-0.16 s (three runs, in namespaces of one loaded host). After the loss of the front end's host it took 4.95-4.97 s, as
+long as for a client that was connected to the standby already.
 
 ## Deadlines
 

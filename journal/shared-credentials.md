@@ -24,6 +24,7 @@ checks the expiry and its record before each message, so a revocation holds even
 | A checkpoint names any group of the lineage, and the client keeps it. | The gateway keeps it, and the guest gets a ticket. |
 | A discarded open can finish late, and put its file under a reused ID. | An ID stays in use until its calls have ended. |
 | The listing of `jobs`, the guess of a job and the survey name other jobs. | Their responses are filtered. |
+| A temporary group can select anything, and its name is reused after a replacement. | Its one line must be `jobs/JOB/@SET`, and the right to the name ends with the stream. |
 | An abandoned write adds the client's text to `results/`. | The text is dropped. |
 | A request without a response is never counted. | Each request must have the kind of call ID that its type has. |
 | A client with few files may use the memory that is kept for `ctl`. | A guest always counts as having many. |
@@ -31,11 +32,13 @@ checks the expiry and its record before each message, so a revocation holds even
 `cmdline` and `descriptors` need a permission, because arguments and paths often hold tokens. `values/` can follow pointers, so `variables` exposes
 much of the memory.
 
-Sixteen files of 2 MiB of content bound a guest's results to a fifth of the default budget, plus two bytes a rank for each file.
+The limits bound a guest's memory only loosely. At 512,000 ranks, 16 open results of seven kinds took the front end to at most 100 MB, and the owner's read stayed
+complete. `filter=tree` on `status`, whose contents all differ, needs 111 MiB while it runs, whatever `max_bytes` says, so an owner's large read at that moment can get `ENOMEM`.
+A hard share needs a budget for each client in the front end.
 
 ## Left
 
-- A credential ends with its host. A standby would need a second gateway with the same secret, and a revocation that reaches both.
+- A credential ends with the host on which it was made. One that is made on the standby's host outlasts the front end's host, with its open files.
 - Nothing restarts a gateway that has crashed.
-- Guests have no named groups, so no `stacks --stop`, and no `follow/`, which needs writes.
+- Guests have no `follow/`, which needs writes, and their temporary groups end with a front end.
 - A guest that closes a connection frees its count of calls at once, although the front end may still work on them.

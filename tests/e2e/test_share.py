@@ -134,7 +134,10 @@ def test_everything_else_is_refused(cluster, guest):
         "session.open_file('nodes/sim0/files/logs/file', os.O_RDONLY | os.O_TRUNC)",
         "session.mkdir('groups/theirs')",
         "session.rmdir('groups/mine')",
-        "session.create_group('jobs/sim/@all').__enter__()",
+        "session.create_group('jobs/sim2/@all').__enter__()",
+        "session.create_group('jobs/@all/@all').__enter__()",
+        "session.create_group('jobs/sim/@all/children/@all').__enter__()",
+        "session.create_group('nodes/@all/proc/@all').__enter__()",
     ]:
         assert client.evaluate(expression) == "EACCES", expression
     for arguments in (["status"], ["topology"], ["down"], ["remove", "sim0"], ["share", "--list"]):
@@ -180,6 +183,20 @@ def test_each_permission_adds_only_its_files_of_a_real_job(session, guest):
         result = guest.run("diagnose", "--threads", "--samples=2", "--interval=50ms", "--format=json")
         assert (result.returncode, result.stderr) == (0, "")
         assert "could not" not in json.loads(result.stdout)["diagnosis"]["summary"]
+
+
+def test_temporary_group_has_the_rules_of_the_job(cluster, guest):
+    guest.get_credential(cluster, "sim", "--allow", "control")
+    assert guest.run("stacks", "--stop").stdout == cluster.run("stacks", "sim", "--stop").stdout
+    client = guest.start_client()
+    group = client.evaluate("(context := session.create_group('jobs/sim/@1-2')).__enter__()")
+    assert client.evaluate(f"session.read_bytes('{group}/members').decode()") == "1-2\n"
+    assert client.evaluate(f"session.read('{group}/@all/stack').member_count") == 2
+    for path in (f"{group}/1/cmdline", f"{group}/@all/@all", f"{group}0/members", "groups"):
+        assert client.evaluate(f"session.read_bytes('{path}')") == "EACCES", path
+    client.evaluate("context.__exit__(None, None, None)")
+    cluster.run("mkdir", group)
+    assert client.evaluate(f"session.read_bytes('{group}/members')") == "EACCES"
 
 
 def test_revocation_ends_open_files_and_no_other_credential(cluster, guest):

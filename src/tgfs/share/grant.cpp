@@ -161,6 +161,15 @@ Result<std::string> Grant::check_open(std::string_view path, bool is_write) cons
   return limited_path;
 }
 
+Status Grant::check_selection(std::string_view line) const {
+  const std::string prefix = fmt::format("jobs/{}/@", job_);
+  if (line.starts_with(prefix) && line.find_first_of("/\r\n", prefix.size()) == line.size() - 1 &&
+      line.ends_with('\n'))
+    return check_lookup(line.substr(0, line.size() - 1));
+  return make_error(EACCES, "the credential allows only a selection {}SET, got {:?}", prefix,
+                    line.substr(0, 200));
+}
+
 Listing Grant::filter_listing(std::string_view directory, Listing listing) const {
   const Path path = parse_path(directory).value_or(Path{.components = {{.is_selector = true}}});
   std::set<std::string> names;

@@ -27,6 +27,8 @@ class Grant {
   Status check_lookup(std::string_view path) const;
   // Returns the path to open in place of `path`, which limits the size of a result.
   Result<std::string> check_open(std::string_view path, bool is_write) const;
+  // For what is written to the `select` of a temporary group: one whole line that selects ranks of the job.
+  Status check_selection(std::string_view line) const;
   // Keeps the entries that `check_lookup` allows. `directory` has passed it.
   Listing filter_listing(std::string_view directory, Listing listing) const;
 

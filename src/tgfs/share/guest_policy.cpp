@@ -12,6 +12,7 @@ namespace {
 namespace protocol = client_protocol;
 
 constexpr uint64_t kMaxRequestBytes = uint64_t{512} << 10;
+constexpr std::string_view kGroupPrefix = "groups/";
 constexpr int kSystemOpenFlags = (1 << 23) - 1;  // Those of open(2). The higher bits are tgfs's own.
 constexpr int kAllowedOpenFlags = kSystemOpenFlags | kReadAtOpenFlag | kSurveyStatesFlag | kSurveyJobsFlag;
 
@@ -23,6 +24,7 @@ struct GuestFile {
   std::string path;
   int flags = 0;
   bool is_writable = false;
+  bool is_selection = false;
   std::string ticket;  // Empty until the open has succeeded.
   protocol::OpenRequest::Reply opened;
 };
@@ -50,6 +52,8 @@ struct SharedState {
   size_t file_count = 0;
   size_t call_count = 0;
   uint64_t ticket_count = 0;
+  // The temporary groups, each of which ends with the stream that has created it, and counts as a file.
+  std::map<std::string, const void*, std::less<>> group_owners;
   std::deque<GuestFile> restorable_files;  // Of the latest streams that have ended.
 };
 
@@ -61,10 +65,13 @@ class GuestPolicy final : public remote::RequestPolicy {
 
   ~GuestPolicy() override {
     state_->call_count -= calls_.size();
-    state_->file_count -= files_.size();
+    state_->file_count -= files_.size() + group_count_;
+    std::erase_if(state_->group_owners, [this](const auto& group) { return group.second == this; });
     std::deque<GuestFile>& restorable = state_->restorable_files;
     for (auto& [id, file] : files_) {
-      if (!file.ticket.empty()) restorable.push_back(std::move(file));
+      // Without a checkpoint, the path is opened again, and may then name another client's group.
+      const bool has_reusable_path = file.opened.checkpoint.empty() && file.path.starts_with(kGroupPrefix);
+      if (!file.ticket.empty() && !has_reusable_path) restorable.push_back(std::move(file));
     }
     while (restorable.size() > 2 * kMaxGuestFileCount) restorable.pop_front();
   }
@@ -113,21 +120,21 @@ class GuestPolicy final : public remote::RequestPolicy {
                  protocol::VersionRequest, protocol::EarliestTimeRequest, protocol::FormatNodesRequest,
                  protocol::BarrierRequest>)
       return {};
-    return make_error(
-        EACCES, "the credential for the job '{}' allows no named group and no query or change of the session",
-        state_->grant.get_job());
+    return make_error(EACCES,
+                      "the credential for the job '{}' allows no query or change of the session itself",
+                      state_->grant.get_job());
   }
 
   Status check_request(protocol::StatRequest& request, PendingCall& /*call*/) {
-    return state_->grant.check_lookup(request.path);
+    return state_->grant.check_lookup(get_job_path(request.path));
   }
 
   Status check_request(protocol::ListRequest& request, PendingCall& call) {
     call.filter = make_reply_filter<protocol::ListRequest::Reply>(
-        [this, path = std::string(request.path)](auto& reply) {
+        [this, path = get_job_path(request.path)](auto& reply) {
           reply.listing = state_->grant.filter_listing(path, std::move(reply.listing));
         });
-    return state_->grant.check_lookup(request.path);
+    return state_->grant.check_lookup(get_job_path(request.path));
   }
 
   Status check_request(protocol::GuessJobsRequest& /*request*/, PendingCall& call) {
@@ -143,10 +150,21 @@ class GuestPolicy final : public remote::RequestPolicy {
       return make_error(EACCES, "a credential does not allow the open flags {:#x}",
                         request.flags & ~kAllowedOpenFlags);
     const bool is_write = (request.flags & (O_ACCMODE | O_CREAT | O_TRUNC)) != O_RDONLY;
-    Result<std::string> path = state_->grant.check_open(request.path, is_write);
+    const std::string_view group = find_own_group(request.path);
+    const std::string_view entry = request.path.substr(group.size());
+    const bool is_selection = !group.empty() && entry == "/select";
+    Result<std::string> path =
+        is_selection || (!group.empty() && entry == "/members" && !is_write)
+            ? std::string(request.path)
+            : state_->grant.check_open(get_job_path(request.path), is_write)
+                  .map([&](std::string limited_path) {
+                    return group.empty() ? limited_path
+                                         : limited_path.replace(0, get_job_directory().size(), group);
+                  });
     if (!path) return forward_error(path);
     const protocol::FileId id = request.new_file;
-    if (Status status = add_file(id, {std::move(*path), request.flags, is_write}); !status) return status;
+    if (Status status = add_file(id, {std::move(*path), request.flags, is_write, is_selection}); !status)
+      return status;
     request.path = files_.at(id).path;
     request.client_id = 0;  // The credential has one turn in the queues.
     // Only a client with few files may use the memory that is kept for `ctl`.
@@ -177,6 +195,9 @@ class GuestPolicy final : public remote::RequestPolicy {
 
   Status check_request(protocol::ChangeRequest& request, PendingCall& call) {
     if (!files_.at(request.file).is_writable) return make_error(EBADF, "the file is not open for writing");
+    if (files_.at(request.file).is_selection && request.kind == protocol::ChangeKind::kWrite) {
+      if (Status status = state_->grant.check_selection(request.data); !status) return status;
+    }
     call.filter =
         make_reply_filter<protocol::ChangeRequest::Reply>([this, id = request.file](const auto& reply) {
           if (files_.contains(id)) files_.at(id).opened.traits = reply.traits;
@@ -194,16 +215,59 @@ class GuestPolicy final : public remote::RequestPolicy {
     return {};
   }
 
+  Status check_request(protocol::TemporaryGroupRequest& /*request*/, PendingCall& call) {
+    if (Status status = count_new_file(); !status) return status;
+    ++group_count_;
+    call.filter = [this](std::string_view body) {
+      const auto reply = decode_value<protocol::ReplyBody<std::string>>(body);
+      const std::string* path = reply ? std::get_if<std::string>(&*reply) : nullptr;
+      path != nullptr ? void(state_->group_owners[*path] = this) : uncount_group();
+      return std::string(body);
+    };
+    return {};
+  }
+
+  Status check_request(protocol::RemoveDirectoryRequest& request, PendingCall& call) {
+    const auto group = state_->group_owners.find(request.path);
+    if (group == state_->group_owners.end() || group->second != this)
+      return make_error(EACCES, "a credential removes only the temporary groups of its connection");
+    state_->group_owners.erase(group);
+    call.filter = make_reply_filter<protocol::EmptyReply>([this](const auto& /*reply*/) { uncount_group(); });
+    return {};
+  }
+
+  void uncount_group() {
+    --group_count_;
+    --state_->file_count;
+  }
+
+  // Returns the start of `path` that names a temporary group of the credential, or an empty string.
+  std::string_view find_own_group(std::string_view path) const {
+    const std::string_view group = path.substr(0, path.find('/', kGroupPrefix.size()));
+    return state_->group_owners.contains(group) ? group : "";
+  }
+
+  std::string get_job_directory() const { return "jobs/" + state_->grant.get_job(); }
+
+  // The members of such a group are ranks of the job, and have their rules.
+  std::string get_job_path(std::string_view path) const {
+    const std::string_view group = find_own_group(path);
+    return (group.empty() ? "" : get_job_directory()) + std::string(path.substr(group.size()));
+  }
+
+  Status count_new_file() {
+    if (state_->file_count >= kMaxGuestFileCount)
+      return make_error(EMFILE, "a credential has at most {} open files and groups", kMaxGuestFileCount);
+    ++state_->file_count;
+    return {};
+  }
+
   // An ID with a pending call stays in use: the front end would give it the file of that call.
   Status add_file(protocol::FileId id, GuestFile file) {
     if (files_.contains(id) ||
         std::ranges::any_of(calls_, [id](const auto& item) { return item.second.file == id; }))
       return make_error(EINVAL, "the file ID {} is in use", id);
-    if (state_->file_count >= kMaxGuestFileCount)
-      return make_error(EMFILE, "a credential has at most {} open files", kMaxGuestFileCount);
-    ++state_->file_count;
-    files_[id] = std::move(file);
-    return {};
+    return count_new_file().map([&] { files_[id] = std::move(file); });
   }
 
   // After a failure, the file counts until the client discards it, as it does at the front end.
@@ -223,6 +287,7 @@ class GuestPolicy final : public remote::RequestPolicy {
   std::shared_ptr<SharedState> state_;
   std::map<protocol::FileId, GuestFile> files_;
   std::map<protocol::CallId, PendingCall> calls_;
+  size_t group_count_ = 0;    // Includes those that are being created.
   bool has_request_ = false;  // The first one is the hello, which even a busy credential may send.
 };
 

@@ -91,6 +91,18 @@ TEST_F(GuestPolicyTest, OpenGetsALimitedResultAndNoReservedMemory) {
   EXPECT_EQ(request.caller.value_or(protocol::MountCaller{}).open_file_count, kMaxGuestFileCount);
 }
 
+TEST_F(GuestPolicyTest, SelectionIsOneWholeLineAndItsGroupEndsWithTheStream) {
+  EXPECT_EQ(send_call(protocol::TemporaryGroupRequest{}), 0);
+  respond(std::string("groups/temporary-1"));
+  open_file(1, "groups/temporary-1/select", O_WRONLY);
+  for (const char* line :
+       {"jobs/sim/@all", "jobs/sim/@all/", "jobs/sim/@0\njobs/other/@0\n", "jobs/sim/@0:new=1\n"})
+    EXPECT_EQ(send_call(protocol::ChangeRequest{.file = 1, .data = line}), EACCES) << line;
+  EXPECT_EQ(send_call(protocol::ChangeRequest{.file = 1, .data = "jobs/sim/@0-3:timeout=1s\n"}), 0);
+  policy_ = create_policy_();
+  EXPECT_EQ(send_call(protocol::StatRequest{"groups/temporary-1"}), EACCES);
+}
+
 TEST_F(GuestPolicyTest, UnknownFlagsAndSessionRequestsAreRefused) {
   EXPECT_EQ(send_call(protocol::OpenRequest{.new_file = 1, .path = "jobs/sim/0/stack", .flags = 1 << 24}),
             EACCES);
