@@ -268,7 +268,7 @@ void ContentFetcher::store_part(const ContentPart& part, const std::shared_ptr<c
   slot.bytes = std::move(*content);
   slot.state = ContentState::kAvailable;
   --missing_content_count_;
-  if (should_cache) resources_.cache.add_content(slot.digest, slot.bytes);
+  if (should_cache && !parameters_.is_file_range) resources_.cache.add_content(slot.digest, slot.bytes);
   if (merging_) merging_->merge_content(part.slot_index);
 }
 
@@ -276,7 +276,7 @@ std::optional<Bytes> ContentFetcher::assemble_content(const ContentPart& part, u
   if (part.bytes.size() == content_size) return make_bytes(std::string(part.bytes));
   Download& download = downloads_[part.slot_index];
   download.bytes.resize(content_size);
-  std::ranges::copy(part.bytes, download.bytes.begin() + part.offset);
+  part.bytes.copy(download.bytes.data() + part.offset, part.bytes.size());
   // A set of offsets, not a byte count, so that a part that arrives twice cannot complete a content with a
   // gap.
   download.received.insert_range(part.offset, part.offset + part.bytes.size());

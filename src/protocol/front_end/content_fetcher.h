@@ -22,6 +22,7 @@ class ContentFetcher {
     Deadlines deadlines;
     uint64_t max_bytes = 0;
     Format format = Format::kText;
+    bool is_file_range = false;  // The parts of a large file would only evict the cache's stacks.
   };
 
   // `on_progress` runs after each batch, and may destroy the fetcher.

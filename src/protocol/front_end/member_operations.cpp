@@ -30,7 +30,8 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
                                      : parameters_.filter->create_collector(parameters_.membership->table,
                                                                             parameters_.max_bytes)),
         fetcher_(coordinator, resources, *collector_,
-                 {number_, parameters_.deadlines, parameters_.max_bytes, parameters_.format},
+                 {number_, parameters_.deadlines, parameters_.max_bytes, parameters_.format,
+                  !parameters_.will_render && parameters_.operation.range.offset > 0},
                  [this] { continue_fetch(); }) {
     collector_->set_parallel_runner(resources.run_tasks);
   }

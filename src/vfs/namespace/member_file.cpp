@@ -70,8 +70,9 @@ class MemberFile final : public GeneratedFile {
     // An append lands at an unknown offset, so no later write is known to cover it.
     state_.written_end =
         has_real_file_flag(O_APPEND) ? UINT64_MAX : std::max(state_.written_end, offset + data.size());
-    write_parts(mode, offset, make_bytes(std::string(data)), /*start_time=*/std::nullopt,
-                hold_reservation(std::move(*memory), std::move(on_done)));
+    // The first part is copied before this call returns.
+    write_parts(mode, offset, data.size() > kMaxWriteBytes ? make_bytes(std::string(data)) : Bytes{data},
+                /*start_time=*/std::nullopt, hold_reservation(std::move(*memory), std::move(on_done)));
   }
 
   void apply_open_flags(const OpenSettings& settings, Callback<void> on_done) override {
