@@ -3,7 +3,7 @@
 ## Problem
 
 The members of a group differ, a directory of the mount is their union, and a read gives a merged result. Programs that change names assume
-none of that. `tests/e2e/files/test_tree_programs.py` compares 55 commands with a local run on each member, and `test_write_model.py` random calls with dead nodes.
+none of that. `tests/e2e/files/test_tree_programs.py` compares about 55 commands with a local run on each member, and `test_write_model.py` random calls with dead nodes.
 
 ## Transport
 
