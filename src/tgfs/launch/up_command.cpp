@@ -30,6 +30,13 @@ Status resolve_mount_point(const std::string& mount_point, LaunchPlan& plan) {
       .map([&](const std::string& directory) { plan.mount_point = directory; });
 }
 
+// With a remote front end, no daemon runs on this host, and that front end checks the directory.
+Status resolve_plugin_directory(const std::string& path, LaunchPlan& plan) {
+  const bool is_checked_here = !path.empty() && !(plan.has_remote_front_end() && path.starts_with('/'));
+  return (is_checked_here ? resolve_directory("--plugin-directory", path) : path)
+      .map([&](const std::string& directory) { plan.node.plugin_directory = directory; });
+}
+
 // Takes `HOST[:DIR]`.
 Status parse_standby(const std::string& text, LaunchPlan& plan) {
   if (text.empty()) return {};
@@ -57,6 +64,7 @@ Status resolve_standby(const std::string& session_option, LaunchPlan& plan) {
 
 Result<StartRequest> resolve_up_options(const CommandContext& context, UpOptions options) {
   if (options.is_front_end_only) options.cluster.plan.kind = SessionKind::kFrontEndOnly;
+  const std::string plugin_directory = std::exchange(options.cluster.plugin_directory, {});
   Result<LaunchPlan> plan = resolve_cluster_options(options.cluster);
   if (!plan) return forward_error(plan);
   plan->should_restart = !options.has_no_restart;
@@ -65,6 +73,7 @@ Result<StartRequest> resolve_up_options(const CommandContext& context, UpOptions
   const Status resolved = parse_standby(options.standby, *plan)
                               .and_then([&] { return resolve_host_options(options.hosts, *plan, record); })
                               .and_then([&] { return resolve_standby(context.session_directory, *plan); })
+                              .and_then([&] { return resolve_plugin_directory(plugin_directory, *plan); })
                               .and_then([&] { return resolve_mount_point(options.mount_point, *plan); });
   if (!resolved) return forward_error(resolved);
   if ((!plan->is_single_host() || !plan->standby_host.empty()) && plan->network.empty() &&

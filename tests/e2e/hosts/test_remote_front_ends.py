@@ -18,6 +18,16 @@ def test_workstation_that_reaches_only_the_ssh_ports_uses_the_session(network):
         network.run_command("tgfs", "down")
 
 
+def test_plugin_directory_must_exist_only_where_the_front_end_runs(network):
+    network.run_command("mkdir", "plugins", host="cn5")
+    command = ["tgfs", "up", "--hosts", "cn[5-6]", "--plugin-directory", f"{HOME_DIRECTORY}/plugins"]
+    with network.hide_directory("cn5", "/tmp"), network.hide_directory("cn6", "/tmp"):
+        for options in ([], ["--front-end-host", "cn6"]):
+            assert "--plugin-directory" in network.run_command(*command, *options, expected_status=1).stderr
+        network.run_command(*command, "--front-end-host", "cn5")
+        network.run_command("tgfs", "down")
+
+
 def test_root_serves_a_user_without_privileges_or_its_own_variables(network):
     as_root = ["ROOT_TOKEN=secret", "tgfs", "--user", "tgfs-test"]
     network.run_command(*as_root, "up", "--hosts", "cn5", as_root=True)
