@@ -1,5 +1,6 @@
 #include "tgfs/remote/dialer.h"
 
+#include <algorithm>
 #include <csignal>
 
 #include "base/common/child_process.h"

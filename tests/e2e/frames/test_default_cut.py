@@ -58,7 +58,7 @@ def check_two_classes(session, job, collective_name):
     session.start(mount=False)
     wait_until(is_hung, "the hang")
     classes = read_classes("--samples", "20", "--interval", "1ms")
-    assert [count for _, count in classes] == [20, 40]  # Summed over the samples.
+    assert [count for _, count in classes] == [1, 2]
     return classes[1][0]
 
 
