@@ -31,6 +31,15 @@ Only the last was built; the others were rejected by reading the router. The two
   time and its member instead.
 - The mount waits without consuming, and only then reads, so a signal loses no event.
 
+## The cursor belongs to the client
+
+A replacement of the front end lost the implicit cursor, and a library read that timed out lost its result. Each result now carries a cursor: the
+operation number from which the client lacks events, with exceptions for lagging nodes. It has a few bytes without faults. A read presents
+it, and if it is not the latest one, the front end marks every node as lost from there. That is the existing argument, so nodes needed
+one change: a repeated batch keeps the number of the operation that took it.
+
+The mount's stream was in the front end, which returned a result in pieces. The client now takes whole results, which removed a request and a class.
+
 ## What went wrong
 
 `continued` was published after `SIGCONT`. A released process that died at once had its exit published first, and lost that event in one

@@ -42,8 +42,17 @@ call was repeated at most twice, so that a request which crashes the front end e
 reads. The limit is now ten losses. And the mount's second request of an open of `ctl`, which has no effect, counted as a lost
 write. That request is gone.
 
-## For a standby on another host
+## The outcomes of a write in flight
 
-Checkpoints and the fence at the nodes need no change. The standby needs the roster and the journal, whose `Change` records can be
-sent as they are. Handles that were opened after its last record need the rule of the first version. Lease owners come from the
-monotonic clock, and would need the wall clock.
+They were `unknown` for every member, because a node drops its ledger with the epoch.
+
+| option | outcome |
+| --- | --- |
+| The journal records each write before it is sent. | Rejected on paper: a standby's copy would have to be awaited. |
+| The client resends the write with an ID, and the nodes remove duplicates. | Rejected: a `stop` would land seconds late on the nodes that it had missed. |
+| **The client resends it as a recovery, which the nodes only answer.** | Chosen. The report, `results/` and the descriptor's state take their usual path. |
+
+A node keeps the last 16 tagged writes of each open group. One that it lacks has `failed`, since the recovery has fenced the old epoch, unless a
+record newer than the descriptor's previous report was dropped. A write of several operations has no tag: its successor could split it differently.
+
+[standby.md](standby.md) continues with the loss of the host.

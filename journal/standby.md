@@ -1,0 +1,72 @@
+# A standby on another host
+
+The loss of the front end's host ended the session's groups, and nothing worked until a person ran `tgfs up`.
+
+## Who replicates
+
+| option | outcome |
+| --- | --- |
+| A process beside the supervisor ships the roster file and the journal's memfd. | Rejected on paper. It cannot hold a join until the standby has it, and the simulator cannot run it. |
+| Consensus among three hosts | Rejected on paper. Every open would wait for a round trip, and the nodes have to fence anyway. |
+| **The front end sends each change to one standby, which is a state machine too.** | `src/protocol/standby`. Only a join waits for the standby, at most 1 s. |
+
+The journal's changes are not awaited. A client on the standby's host gets its response on the same link, behind the change. A client
+elsewhere can have an open confirmed that the standby lacks, and then gets `ESTALE`.
+
+## Fencing
+
+The bits of an epoch from 42 on are its *term*. A takeover raises the term, and nothing else does, so no restart on the old host outranks the
+successor. A front end used to raise its epoch at any join with a higher one. It now steps down instead if that epoch belongs to another
+address: otherwise its waiting writes could follow the successor's. A daemon that refuses an old term says who has replaced it.
+
+Operation numbers get the term's offset too, because event cursors and write records compare them, and two hosts' clocks differ.
+A client names its last term when it connects, so it never returns to an older front end.
+
+No promise needs the old front end to stop. It reaches only nodes that have not seen the successor, and labels the others absent. What
+does not hold while both run is the order between *different* clients of the two. That would need a lease of a majority of the
+nodes, without which a front end refuses every call, which promise 5 forbids for open groups.
+
+## When to take over
+
+| evidence at the standby | wait | why |
+| --- | --- | --- |
+| The host acknowledges nothing. | 0.5 s | |
+| The port refuses. | 1.5 s | A supervisor restarts the front end sooner. |
+| An open link is silent. | 2.4 s | A supervisor kills a stopped front end within 2.25 s. A front end that is only busy for that long is replaced too, unlike without a standby. |
+
+Then most of up to seven *witnesses*, children of the front end, must report 1.5 s without contact. Without them, a standby that was
+cut off for two seconds would return with a higher term and an old journal, and take the session from a healthy front end.
+
+My first version had only those witnesses. The history checker killed both top-level relays with the front end, and no takeover followed in 60 s.
+Now a reserve from anywhere in the tree is asked if no witness answers. Below a live relay it notices the loss only after 8 s.
+
+## Clients
+
+A standby forwards its host's connections to the primary, and a front end that steps down becomes the standby. So the session socket
+works on both hosts at all times, and a takeover is an ordinary reconnection. `--connect` needs no notion of an active host.
+
+Next steps: a forwarded connection should resume after a broken link, as `src/tgfs/remote/stream_set.h` does for ssh, which would then serve both.
+It should also carry its client's process session, for `results/last`.
+
+## What the tests found
+
+The simulator's roaming clients found nothing in 3,000 seeds. The history checker's first run lost every group: a front end with a fixed port starts
+its roster with `unknown_nodes`, a restore dropped that entry, and all `NodeId` values moved. The count in the lineage record caught that only
+until another daemon had joined, also without a standby. The entry now keeps its place, and the record has a checksum of the order.
+
+## Measured
+
+`bench/run front-end-faults` and `bench/run takeover`, on a loaded 32-core machine: from the fault to the end of a complete, checked read on an open descriptor, in ms.
+
+| fault | 2,000 or 3,000 nodes, 3 cores | 16,000 nodes, 32 cores |
+| --- | --- | --- |
+| The front end is killed. | | 677, worst of three 973 |
+| It is stopped. | | 2,862, worst 2,927 |
+| Its host is lost. | 1,526-1,625 | 1,942 |
+| It is killed with its supervisor. | 1,701-1,763 | 1,831 |
+| Both are stopped. | 2,498-2,510; 4,142 with a first limit of 4 s | 2,687 |
+
+Open plus read at 2,000 nodes, p50 of three alternating rounds: 38.3-40.0 without a standby, 40.0-40.7 with one, and 42.1-46.3 forwarded. At 16,000
+nodes the noise hid any difference: 79-116, 84-105 and 100-107.
+
+A first run at 16,000 nodes, in which healthy reads took 300 ms, ended at its second or third takeover with an error whose text was lost.
