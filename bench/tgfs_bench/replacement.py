@@ -56,6 +56,12 @@ def _time_takeover(client: TimedClient, primary: Session, standby: Session, faul
     return elapsed_s
 
 
+def _end_standby(standby: Session) -> None:
+    supervisor = find_front_end_processes(standby)[0]
+    supervisor.terminate()
+    wait_until(lambda: not is_process_alive(supervisor.pid), "the standby's exit")
+
+
 def measure_takeovers(client: TimedClient, arguments: argparse.Namespace) -> Json:
     """From the loss of a front end and its supervisor to the end of a complete read on the standby's host."""
     figures: Json = {"no_standby": [], "standby": [], "forwarded": []}
@@ -70,14 +76,12 @@ def measure_takeovers(client: TimedClient, arguments: argparse.Namespace) -> Jso
                 own_mount, primary.mount = primary.mount, standby.mount
                 figures["forwarded"].append(client.sample_reads(10, includes_open=True))
                 primary.mount = own_mount
-                processes = find_front_end_processes(standby)
-                signal_processes(processes[:1], signal.SIGTERM)
-                wait_until(lambda ended=processes[0]: not is_process_alive(ended.pid), "the standby's exit")
+                _end_standby(standby)
         for fault in list(latencies_s) * arguments.samples:
             standby = stack.enter_context(contextlib.closing(Session()))
             start_standby(standby, primary)
             latencies_s[fault].append(_time_takeover(client, primary, standby, fault))
-            # `tgfs down` would start a front end for the lost one. The daemons end with the cluster's directory.
+            # `tgfs down` would restart the lost front end. The cluster's daemons need its directory.
             if primary is not client.cluster:
                 shutil.rmtree(primary.session_directory)
             primary = standby

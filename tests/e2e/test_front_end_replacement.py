@@ -131,8 +131,10 @@ def test_events_read_that_times_out_loses_nothing(start_cluster):
         cluster.pause_daemons("sim0")
         read = executor.submit(group.read)
         wait_until(
-            lambda: read.done()
-            or cluster.run_json("status", "--format", "json")["counters"]["pending_operations"],
+            lambda: (
+                read.done()
+                or cluster.run_json("status", "--format", "json")["counters"]["pending_operations"]
+            ),
             "the read's operation",
         )
         cluster.pause_daemons(front_end)

@@ -70,7 +70,9 @@ def test_open_files_groups_leases_and_events_survive_the_primary(cluster, standb
         assert owner.write("release").operation > first_report.operation
     daemon_pids = [daemon.pid for daemon in standby.get_topology().values()]
     assert standby.run("down").returncode == 0
-    wait_until(lambda: not any(os.path.exists(f"/proc/{pid}/exe") for pid in daemon_pids), "the daemons' exit")
+    wait_until(
+        lambda: not any(os.path.exists(f"/proc/{pid}/exe") for pid in daemon_pids), "the daemons' exit"
+    )
 
 
 def test_old_primary_returns_as_the_standby_and_repeats_no_write(cluster, standby):

@@ -1,4 +1,4 @@
-"""`tgfs up --standby` when the login host is cut off, with real stopped ranks and a client on a third host."""
+"""`tgfs up --standby` when the login host is cut off, with real stopped ranks and a remote client."""
 
 import json
 import subprocess
@@ -19,12 +19,14 @@ def read_counters(network, host):
 
 def read_states(network, pids):
     commands = zip(NODES, pids, strict=True)
-    return [network.run_command("ps", "-o", "state=", pid, host=host).stdout.strip() for host, pid in commands]
+    return [
+        network.run_command("ps", "-o", "state=", pid, host=host).stdout.strip() for host, pid in commands
+    ]
 
 
 @pytest.fixture
 def rank_pids(network):
-    script = 'PMI_JOBID=job PMI_RANK=$0 PMI_SIZE=2 sleep 600 <&- >&- 2>&- & echo $!'
+    script = "PMI_JOBID=job PMI_RANK=$0 PMI_SIZE=2 sleep 600 <&- >&- 2>&- & echo $!"
     pids = [
         network.run_command("sh", "-c", script, rank, host=host).stdout.strip()
         for rank, host in enumerate(NODES)

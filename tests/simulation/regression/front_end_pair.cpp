@@ -43,7 +43,7 @@ void FrontEndPair::reboot_host(size_t side, Duration duration) {
 void FrontEndPair::start_incumbent(size_t side) {
   Side& state = sides_.at(side);
   Incumbent& incumbent =
-      incumbents_.emplace_back(DaemonProcess(scheduler_, cluster_.get_network(), get_host(side)));
+      incumbents_.emplace_back(Incumbent{{scheduler_, cluster_.get_network(), get_host(side)}});
   state.incumbent = &incumbent;
   scheduler_.print_trace("host {} starts a {}", get_host(side), state.is_standby ? "standby" : "front end");
   cluster_.get_network().register_listener(state.address, incumbent.process);

@@ -34,7 +34,14 @@ class StandbySystem(HostSystem):
         self.roles["login"] = SUPERVISED_ROLE
 
     def _start_standby(self, host: str, session: Session, address: str, primary_address: str) -> None:
-        options = ["--standby-of", primary_address, "--listen", address, "--session", session.session_directory]
+        options = [
+            "--standby-of",
+            primary_address,
+            "--listen",
+            address,
+            "--session",
+            session.session_directory,
+        ]
         command = ["tgfsd", "--role", "front_end", "--restart", "--fan-out", 2, "--key-file", self._key_file]
         self._pids[host] = self._start_process(host, host, *command, *options)
         wait_until_protected(session)
