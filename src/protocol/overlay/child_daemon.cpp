@@ -133,7 +133,10 @@ bool ChildDaemon::accept_session(LinkId link, const SessionState& session) {
 }
 
 void ChildDaemon::send_contact_report(LinkId link) {
-  const Duration silence = environment_.get_time() - (parent_loss_time_ - config_.timing.rejoin_timeout);
+  Duration silence = environment_.get_time() - (parent_loss_time_ - config_.timing.rejoin_timeout);
+  // A front end that receives nothing can go on sending.
+  if (front_end_link_ != kNoLink && environment_.is_host_silent(front_end_link_))
+    silence = std::max(silence, config_.timing.suspect_timeout);
   send_message(environment_, link,
                ContactReport{silence, session_.epoch, session_.front_end_address, config_.identity.address});
 }

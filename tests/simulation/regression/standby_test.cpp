@@ -110,6 +110,14 @@ TEST(StandbyTest, GroupIsCompleteAgainWithinThreeSecondsOfALostHost) {
   }
 }
 
+TEST(StandbyTest, PrimaryThatReceivesNothingIsReplacedWithinThreeSeconds) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    StandbyRun run(seed, /*is_tracing=*/false);
+    run.cluster.get_network().block_route(kAnyHost, run.pair.get_host(0));
+    EXPECT_TRUE(run.scheduler.run_until([&] { return run.pair.get_incumbent(1).is_serving(); }, 2500ms));
+  }
+}
+
 TEST(StandbyTest, StandbyTakesOverWhenEveryRelayIsLostWithThePrimary) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     StandbyRun run(seed, /*is_tracing=*/false);
