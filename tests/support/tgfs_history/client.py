@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import functools
 import itertools
 import json
 import os
@@ -79,7 +80,7 @@ class Client:
             while self._descriptors:
                 stack.callback(self._descriptors.pop().file.close)
             while self._named_groups:
-                stack.callback(self._interface.rmdir, self._named_groups.pop())
+                stack.callback(functools.partial(self._interface.rmdir, self._named_groups.pop()))
 
     def _record_call(
         self, kind: str, *handled_errors: int, **fields: Any
