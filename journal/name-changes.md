@@ -35,7 +35,7 @@ A successor of the front end does not recover these outcomes, because the nodes'
 
 The two rules for threads refuse some harmless calls, such as a script that reads a group and then removes it. They use only requests of the mount, and
 never cause a change. Refusing every rename onto a group was simpler, but breaks `echo x > conf.new; mv conf.new conf`, and leaves the second and third loss.
-A pipeline that removes the header and writes the rest back cannot be told from any other write.
+A pipeline or an editor in place that removes the headers of the result and of its first class cannot be told from any other write.
 
 The mount refuses a change unless every member passes the check, because its callers read no report. Failures between the check and the change give `EIO`.
 

@@ -19,10 +19,11 @@ Error make_abandoned_error() {
   return {EOPNOTSUPP, "the files keep their content, because the close directly follows a failed fchmod"};
 }
 
-// Whether `data` starts with the header of a group's result. See render_read_report.
+// Whether `data` starts with the header of a group's result, or of its first class. See render_read_report.
 bool is_merged_result(std::string_view data) {
   static const RE2& header =
       *new RE2(R"((complete|partial): \d+ of \d+ members ok(, \d+ \w+)*\r?\n|)"
+               R"(\d+ members?: \S+\r?\n  |)"
                R"re(\{\s+"operation": \d+,\s+"status": "(complete|partial)",\s+"member_count": )re");
   re2::StringPiece text(data.data(), data.size());
   return RE2::Consume(&text, header);

@@ -85,6 +85,7 @@ COMMANDS = {
     "sed -i.old 1d $D/conf": (REFUSED, AS_LOCAL),
     "perl -ni -e 'print if $. > 1' $D/conf": (REFUSED, AS_LOCAL),
     "sed s/conf/new/ $D/conf > copy && cp copy $D/conf": (REFUSED, AS_LOCAL),
+    "sed 1d $D/conf > copy && cp copy $D/conf": (REFUSED, AS_LOCAL),
     "cp $D/conf $D/other": (REFUSED, AS_LOCAL),
     "cp -r $D/tree $D/new && rm -r $D/tree": (REFUSED, AS_LOCAL),
     "mv $D/conf copy": (REFUSED, AS_LOCAL),
