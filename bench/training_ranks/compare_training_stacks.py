@@ -34,6 +34,7 @@ def run_hung_training(arguments: argparse.Namespace) -> Iterator[list[psutil.Pro
         check_equal(
             "the ranks' output", launcher.stdout.read(8 * arguments.ranks).count("waiting"), arguments.ranks
         )
+        time.sleep(1)  # The last loaders still start their threads.
         yield launcher.children()
     finally:
         launcher.terminate()

@@ -111,7 +111,24 @@ AddressSpace::AddressSpace(std::shared_ptr<CaptureTarget> target, ModuleCache& m
   layout_->memory = *memory_ = std::move(memory);
   layout_->maps_file = std::make_shared<FileDescriptor>(std::move(maps_file));
   has_earlier_descriptors_ = false;
+  if (inherit_layout()) return;
   refresh_layout();
+  if (layout_->has_mapping_query) modules_.code_mappings.store_copy(layout_->fork_family, layout_->mappings);
+}
+
+// A stack uses few of the hundreds of libraries that a forked worker shares with its parent.
+bool AddressSpace::inherit_layout() {
+  const ProcessStat stat = process_.read_stat().value_or(ProcessStat());
+  const auto mappings =
+      stat.is_forked ? modules_.code_mappings.find_value(stat.environment_address) : nullptr;
+  if (!mappings) return false;
+  layout_->has_mapping_query = layout_->is_forked = layout_->is_inherited = true;
+  layout_->fork_family = stat.environment_address;
+  layout_->mappings = *mappings;
+  layout_->slots.resize(mappings->size());
+  const std::lock_guard lock(target_->mutex);
+  target_->layout = layout_;
+  return true;
 }
 
 uint64_t AddressSpace::read_fault_count() const {
@@ -228,7 +245,9 @@ void AddressSpace::refresh_layout() {
     layout_->maps_file = std::make_shared<FileDescriptor>(open_maps_file(process_, *memory_));
   }
   layout_->check.fault_count = get_fault_count();
-  layout_->is_forked = process_.read_stat().value_or(ProcessStat()).is_forked;
+  const ProcessStat stat = process_.read_stat().value_or(ProcessStat());
+  layout_->is_forked = stat.is_forked;
+  layout_->fork_family = stat.environment_address;
   epoch_.all_mappings.clear();
   epoch_.is_layout_fresh = true;
   if (auto queried = query_code_mappings(*layout_->maps_file)) {
@@ -300,7 +319,7 @@ std::optional<unwind::CodeRegion> AddressSpace::find_region(uint64_t address) {
   }
   if (!slot.file) {
     // A file is only ever loaded from mappings of this epoch.
-    if (!epoch_.is_layout_fresh) {
+    if (!epoch_.is_layout_fresh && !(layout_->is_inherited && mapping != nullptr && has_mapping(*mapping))) {
       refresh_layout();
       return find_region(address);
     }
@@ -345,6 +364,11 @@ std::optional<unwind::CodeRegion> AddressSpace::find_region(uint64_t address) {
 std::vector<unwind::LoadedFilePointer> AddressSpace::list_files(
     const std::function<bool(std::string_view)>& is_selected) {
   get_complete_layout();
+  return list_known_files(is_selected);
+}
+
+std::vector<unwind::LoadedFilePointer> AddressSpace::list_known_files(
+    const std::function<bool(std::string_view)>& is_selected) {
   std::vector<unwind::LoadedFilePointer> files;
   for (const auto layout = layout_; const Mapping& mapping : layout->mappings) {
     auto file = is_selected(mapping.path) ? find_file(mapping.start) : nullptr;

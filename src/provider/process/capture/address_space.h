@@ -48,6 +48,9 @@ class AddressSpace : public unwind::CodeMap {
   // Returns the files with executable code whose path satisfies `is_selected`, in the order of their
   // addresses. Reads the first page of each selected file, and no page of the others.
   std::vector<unwind::LoadedFilePointer> list_files(const std::function<bool(std::string_view)>& is_selected);
+  // The same for the files of `get_layout`.
+  std::vector<unwind::LoadedFilePointer> list_known_files(
+      const std::function<bool(std::string_view)>& is_selected);
 
  protected:
   size_t get_failed_read_count() override { return pages_.get_failed_read_count(); }
@@ -60,6 +63,7 @@ class AddressSpace : public unwind::CodeMap {
   uint64_t get_fault_count();
   std::optional<std::string> read_loader_data() const;
   bool is_loader_unchanged(TimePoint start_time) const;
+  bool inherit_layout();
   void refresh_layout();
   const std::vector<Mapping>& get_all_mappings();
   bool has_mapping(const Mapping& mapping) const;

@@ -32,8 +32,10 @@ struct CodeLayout {
   std::shared_ptr<const FileDescriptor> maps_file;
   std::shared_ptr<symbols::JitHints> jit_hints = std::make_shared<symbols::JitHints>();
   bool has_mapping_query = false;
-  bool is_forked = false;         // After a vfork, the parent keeps the address space alive.
-  CodeCheck check;                // The reading of `mappings`.
+  bool is_forked = false;     // After a vfork, the parent keeps the address space alive.
+  uint64_t fork_family = 0;   // The address of the environment, which a fork keeps and an execve randomizes.
+  bool is_inherited = false;  // `mappings` are those of another process of the family.
+  CodeCheck check;            // The reading of `mappings`.
   std::vector<Mapping> mappings;  // The executable ones, sorted. Immutable, as are the members above.
 
   std::mutex mutex;         // Guards the members below.

@@ -6,13 +6,14 @@ constexpr uint64_t kPageBytes = RemoteMemory::kPageBytes;
 constexpr size_t kMaxPageCount = 512;
 constexpr size_t kMaxExpectedRangeCount = 256;
 
-PageCache::PageCache(RemoteMemory& source, std::span<const Range> expected_ranges) : source_(&source) {
-  if (expected_ranges.empty()) return;
-  std::string_view bytes = buffers_.emplace_front(source.read_ranges(expected_ranges));
-  pages_.reserve(expected_ranges.size());
-  for (const Range& range : expected_ranges) {
+void PageCache::prefetch_ranges(std::span<const Range> ranges) {
+  if (ranges.empty()) return;
+  std::string_view bytes = buffers_.emplace_front(source_->read_ranges(ranges));
+  pages_.reserve(ranges.size());
+  for (const Range& range : ranges) {
     if (bytes.size() < range.end - range.begin) break;
-    pages_[range.begin - range.begin % kPageBytes] = {range, bytes.substr(0, range.end - range.begin)};
+    pages_.try_emplace(range.begin - range.begin % kPageBytes,
+                       Page{range, bytes.substr(0, range.end - range.begin)});
     bytes.remove_prefix(range.end - range.begin);
   }
 }

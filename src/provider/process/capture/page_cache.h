@@ -12,9 +12,10 @@ namespace tgfs::process {
 // Reads each page once, with the timeout of `source`. Holds at most 2 MiB.
 class PageCache : public unwind::Memory {
  public:
-  // Reads `expected_ranges`, from `list_used_ranges` of an earlier cache, in one system call.
-  explicit PageCache(RemoteMemory& source, std::span<const Range> expected_ranges = {});
+  explicit PageCache(RemoteMemory& source) : source_(&source) {}
 
+  // Reads `ranges`, from `list_used_ranges` of an earlier cache, in one system call. Replaces no page.
+  void prefetch_ranges(std::span<const Range> ranges);
   size_t read_bytes(uint64_t address, std::span<std::byte> buffer) override;
   void clear_pages();
   std::vector<Range> list_used_ranges() const;

@@ -23,10 +23,15 @@ std::shared_ptr<const python::Installation> find_installation(AddressSpace& addr
   };
   PageCache& memory = address_space.get_code_memory();
   std::shared_ptr<const python::Installation> installation;
-  for (const auto& file : address_space.list_files(is_candidate)) {
-    if (!installation)
-      installation = address_space.get_modules().python_installations.find_installation(memory, file);
-  }
+  const auto search_files = [&](const std::vector<unwind::LoadedFilePointer>& files) {
+    for (const auto& file : files) {
+      if (!installation)
+        installation = address_space.get_modules().python_installations.find_installation(memory, file);
+    }
+    is_first = true;
+  };
+  if (address_space.get_layout().is_inherited) search_files(address_space.list_known_files(is_candidate));
+  if (!installation) search_files(address_space.list_files(is_candidate));
   const std::lock_guard lock(address_space.get_layout().mutex);
   if (installation || memory.get_failed_read_count() == 0)
     address_space.get_layout().runtimes.python = installation;
@@ -66,14 +71,25 @@ void PythonCapture::record_frames(pid_t thread_id, const FramesHook& hook) {
     const std::lock_guard lock(record->mutex);
     return std::exchange(record->python_ranges, std::move(ranges));
   };
-  PageCache memory(address_space_.get_memory(), exchange_ranges({}));
+  const std::vector<Range> own_ranges = exchange_ranges({});
+  PageCache memory(address_space_.get_memory());
+  memory.prefetch_ranges(own_ranges);
   if (!thread_states_) thread_states_ = python::list_thread_states(*interpreter, memory);
+  const pid_t namespace_id = get_namespace_thread_id(thread_id);
+  const bool is_first_snapshot =
+      own_ranges.empty() &&
+      std::ranges::count(*thread_states_, namespace_id, &python::ThreadState::thread_id) > 0;
+  auto& shared_ranges = address_space_.get_modules().python_ranges;
+  const std::pair key(address_space_.get_layout().fork_family, thread_id == process_.get_pid());
+  if (const auto ranges = is_first_snapshot ? shared_ranges.find_value(key) : nullptr)
+    memory.prefetch_ranges(*ranges);
   python::ObjectReader reader(*interpreter, memory);
-  const auto& stack = stacks_[thread_id] =
-      python::read_thread_frames(reader, *thread_states_, get_namespace_thread_id(thread_id));
+  const auto& stack = stacks_[thread_id] = python::read_thread_frames(reader, *thread_states_, namespace_id);
   if (!stack) return;
   if (!gil_) gil_ = python::read_gil(*interpreter, memory);
-  exchange_ranges(memory.list_used_ranges());
+  std::vector<Range> used_ranges = memory.list_used_ranges();
+  if (is_first_snapshot) shared_ranges.store_copy(key, used_ranges);
+  exchange_ranges(std::move(used_ranges));
   if (hook) hook(thread_id, reader, *stack);
 }
 

@@ -79,6 +79,11 @@ class ModuleCache {
   LruCache<Digest, unwind::CodeFile> files{1024};  // By identity.
   // By device, inode number and path.
   BlockingCalls<std::pair<std::pair<uint64_t, uint64_t>, std::string>, InodePointer> inode_lookups;
+  // The latest first ThreadRecord::python_ranges, by CodeLayout::fork_family and whether of a main thread. A
+  // pool's threads and forked workers run the same code objects.
+  LruCache<std::pair<uint64_t, bool>, const std::vector<Range>> python_ranges{256};
+  // The latest first CodeLayout::mappings, by CodeLayout::fork_family. Empty without PROCMAP_QUERY.
+  LruCache<uint64_t, const std::vector<Mapping>> code_mappings{32};
   python::InstallationFinder python_installations;
 
  private:
