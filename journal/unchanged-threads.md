@@ -37,4 +37,4 @@ server are exempt. The node server stands for the user's other processes, whose 
 | Event and ring kept, and the sample copied once instead of twice | 1.9-2.0 ms | 150-156 us |
 
 The largest remaining part is the interprocessor call that arms the timer, 16% of both daemons' CPU time. `one-sampler.md` has the designs that avoid it.
-The timers that stop a Python thread are still created for each read, because the tracer owns them.
+The timers that stop a Python thread are still created for each read, because the tracer owns them. [A later entry](spare-tracers.md) keeps those too, and no event without its ring.

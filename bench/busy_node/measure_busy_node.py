@@ -134,10 +134,10 @@ def measure_node(stack: contextlib.ExitStack, arguments: argparse.Namespace) -> 
     topology = json.loads(subprocess.check_output([arguments.tgfs, "topology", "--format", "json"]))
     daemons = {daemon["role"]: psutil.Process(daemon["pid"]) for daemon in topology}
     move_process(daemons["front_end"], front_end_core)
-    for process in psutil.process_iter(["name", "cmdline"]):
-        is_mount = process.info["name"] == "tgfsd" and {"mount", str(mount)} <= set(process.info["cmdline"])
-        if is_mount:
-            move_process(process, client_core)
+    for process in psutil.process_iter():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if {"--role=mount", f"--mount={mount}"} <= set(process.cmdline()):
+                move_process(process, client_core)
     os.sched_setaffinity(0, [client_core])
 
     (job,) = (mount / "jobs").iterdir()
@@ -154,7 +154,9 @@ def measure_node(stack: contextlib.ExitStack, arguments: argparse.Namespace) -> 
         time.sleep(0.03)  # The last read's tracers detach after its reply.
         floor_seconds += repeat_measurement(lambda: time_floor(floor), arguments.reads // ROUND_COUNT)
     cpu_seconds = sum(daemons["node"].cpu_times()[:2]) - initial_cpu_seconds
-    idle_seconds = repeat_measurement(lambda: time_read(path, rank_count, thread_count), arguments.idle_reads, IDLE_SECONDS)
+    idle_seconds = repeat_measurement(
+        lambda: time_read(path, rank_count, thread_count), arguments.idle_reads, IDLE_SECONDS
+    )
     return {
         "thread_count": len(thread_ids),
         "first": round(first_seconds * 1000, 1),
@@ -173,7 +175,9 @@ def main() -> None:
     parser.add_argument("workload", choices=["native", "threads", "python", *MPI_OPTIONS])
     parser.add_argument("--tgfs", default="build/bin/tgfs", help="the program to measure")
     parser.add_argument("--reads", type=int, default=2000)
-    parser.add_argument("--idle-reads", type=int, default=0, help=f"each after {IDLE_SECONDS} s without a read")
+    parser.add_argument(
+        "--idle-reads", type=int, default=0, help=f"each after {IDLE_SECONDS} s without a read"
+    )
     parser.add_argument("--ranks-per-core", type=int, default=1)
     parser.add_argument(
         "--old-kernel", action="store_true", help="refuse perf_event_open, and what Linux 4.18 lacks"

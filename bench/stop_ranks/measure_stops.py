@@ -39,7 +39,7 @@ def measure_stops(stack: contextlib.ExitStack, arguments: argparse.Namespace) ->
         stack.callback(process.kill)
         pids.append(process.pid)
     subprocess.check_output([arguments.tgfs, "up"])
-    stack.callback(subprocess.check_output, [arguments.tgfs, "down"])
+    stack.callback(lambda: subprocess.check_output([arguments.tgfs, "down"]))
     write = [arguments.tgfs, "write", "jobs/job/@all/ctl"]
     commands = {
         "stop": ([*write, "stop"], "T"),
@@ -62,7 +62,9 @@ def measure_stops(stack: contextlib.ExitStack, arguments: argparse.Namespace) ->
 
 def main() -> None:
     parser = argparse.ArgumentParser(
-        prog="bench/stop_ranks/run", description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+        prog="bench/stop_ranks/run",
+        description=__doc__,
+        formatter_class=argparse.ArgumentDefaultsHelpFormatter,
     )
     parser.add_argument("--tgfs", default="build/bin/tgfs", help="the program to measure")
     parser.add_argument("--ranks", type=int, default=512)

@@ -23,10 +23,34 @@ std::optional<uint64_t> find_thread_pointer(unwind::Memory& memory, pid_t thread
                                                                          : std::nullopt;
 }
 
+// Whether the call has neither a timeout nor a partial result, so that it may start again.
+bool can_start_again(const Process& process, uint64_t system_call, const unwind::Registers& registers) {
+  const auto get_argument = [&](size_t index) {
+    return registers[arch::kArgumentRegisters[index]].value_or(0);
+  };
+  switch (system_call) {
+#ifdef SYS_epoll_wait
+    case SYS_epoll_wait:
+#endif
+    case SYS_epoll_pwait:
+      return static_cast<int>(get_argument(3)) < 0;
+    case SYS_rt_sigtimedwait:
+      return get_argument(2) == 0;
+    case SYS_read:
+    case SYS_readv: {
+      const std::string file = process.read_link(fmt::format("fd/{}", static_cast<int>(get_argument(0))));
+      return file.starts_with("pipe:") || file == "anon_inode:[eventfd]";
+    }
+    default:
+      return false;
+  }
+}
+
 bool is_interrupt_harmless(const Process& process, const ThreadSnapshot& snapshot) {
   const auto system_call = snapshot.blocked_context.value_or(BlockedContext()).system_call;
-  if (!arch::kCanAlwaysCompleteCalls || !system_call || !arch::is_restarted_exactly(*system_call))
-    return false;
+  if (!arch::kCanAlwaysCompleteCalls || !system_call) return false;
+  if (!arch::is_restarted_exactly(*system_call))
+    return can_start_again(process, *system_call, snapshot.registers);
   // Under a seccomp filter, the tracer starts a timed sleep again from its beginning.
   const bool has_no_timeout =
       *system_call == SYS_futex && snapshot.registers[arch::kArgumentRegisters[3]] == 0;

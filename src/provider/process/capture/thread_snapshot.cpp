@@ -197,11 +197,15 @@ bool SnapshotTaker::may_interrupt() {
 bool SnapshotTaker::has_observed_signal_mask() {
   if (record->mask_observation_count >= kMinMaskObservationCount) return true;
   // The mask of a thread that waits for a CPU stays the same.
-  if (mask_timer_ && !mask_timer_->has_fired()) return false;
-  mask_timer_.reset();
-  if (++record->mask_observation_count >= kMinMaskObservationCount)
-    return false;  // Reads the mask once more.
-  mask_timer_ = record->timer.take_timer(process_, thread_id_, TimerUse::kSignal).value_or(nullptr);
+  if (mask_timer_) {
+    const uint64_t progress = mask_timer_->get_progress();
+    if (std::exchange(mask_progress_, progress) == progress && !mask_timer_->is_exhausted()) return false;
+  }
+  const bool is_last = ++record->mask_observation_count >= kMinMaskObservationCount;
+  if (is_last || (mask_timer_ && mask_timer_->is_exhausted())) mask_timer_.reset();
+  if (is_last || mask_timer_) return false;  // Reads the mask once more.
+  mask_progress_ = 0;
+  mask_timer_ = record->timer.take_timer(process_, thread_id_, TimerUse::kProgress).value_or(nullptr);
   if (mask_timer_ && !(mask_timer_->can_sample() && mask_timer_->arm(0))) mask_timer_.reset();
   return false;
 }

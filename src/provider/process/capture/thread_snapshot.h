@@ -100,7 +100,8 @@ class SnapshotTaker {
   std::optional<Duration> first_cpu_time_;  // Of stays_in_kernel.
   bool has_bystanders_ = false;             // Of `stop_`.
   std::unique_ptr<UserModeTimer> timer_;
-  std::unique_ptr<UserModeTimer> mask_timer_;  // Sends no signal. Fires once the thread has run.
+  std::unique_ptr<UserModeTimer> mask_timer_;  // Sends no signal.
+  uint64_t mask_progress_ = 0;                 // Of that timer, at the last observation.
   std::optional<ThreadStop> stop_;
 };
 

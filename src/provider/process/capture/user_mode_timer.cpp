@@ -20,6 +20,9 @@ namespace {
 
 // Each period that ends in the kernel costs the thread an interrupt.
 constexpr uint64_t kPeriodNanoseconds = 30'000;
+constexpr uint64_t kProgressPeriodNanoseconds = 100'000;
+// Ends the interrupts even if the node server is paused. The records fit in a page.
+constexpr int kMaxProgressCount = 128;
 constexpr uint32_t kStackBytes = 60 << 10;
 constexpr size_t kRingBytes = 64 << 10;  // Holds one sample.
 
@@ -33,7 +36,7 @@ FileDescriptor open_timer_event(pid_t thread_id, TimerUse use, bool includes_ker
   attributes.size = PERF_ATTR_SIZE_VER3;
   attributes.type = PERF_TYPE_SOFTWARE;
   attributes.config = PERF_COUNT_SW_CPU_CLOCK;
-  attributes.sample_period = kPeriodNanoseconds;
+  attributes.sample_period = use == TimerUse::kProgress ? kProgressPeriodNanoseconds : kPeriodNanoseconds;
   attributes.sample_type = PERF_SAMPLE_CPU;
   if (use == TimerUse::kSample) {
     attributes.sample_type |= PERF_SAMPLE_REGS_USER | PERF_SAMPLE_STACK_USER;
@@ -121,13 +124,21 @@ bool UserModeTimer::arm(int signal_number) {
     return false;
   signal_number_ = signal_number;
   if (ring_ != nullptr) std::atomic_ref(ring_->data_tail) = std::atomic_ref(ring_->data_head).load();
-  return ioctl(event_.get(), PERF_EVENT_IOC_REFRESH, 1) == 0;
+  return ioctl(event_.get(), PERF_EVENT_IOC_REFRESH, use_ == TimerUse::kProgress ? kMaxProgressCount : 1) ==
+         0;
 }
 
 bool UserModeTimer::cancel() {
   ioctl(event_.get(), PERF_EVENT_IOC_DISABLE, 0);
   return can_sample() && !has_fired();
 }
+
+uint64_t UserModeTimer::get_progress() const {
+  // A record has a header and the CPU.
+  return std::atomic_ref(ring_->data_head) / (sizeof(perf_event_header) + sizeof(uint64_t));
+}
+
+bool UserModeTimer::is_exhausted() const { return get_progress() >= kMaxProgressCount; }
 
 std::optional<uint64_t> UserModeTimer::find_record() const {
   const auto* data = reinterpret_cast<const char*>(ring_) + ring_->data_offset;

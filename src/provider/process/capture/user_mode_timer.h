@@ -22,7 +22,8 @@ struct StackSample {
   int cpu = 0;
 };
 
-enum class TimerUse : uint8_t { kSample, kSignal };
+// With kProgress, a timer fires several times, which shows that the thread runs.
+enum class TimerUse : uint8_t { kSample, kSignal, kProgress };
 
 // Returns a signal for a timer that the thread ignores and does not block, or 0. The kernel queues such a
 // signal only while the thread has a tracer, so it has no effect even if the tracer dies.
@@ -55,8 +56,11 @@ class UserModeTimer {
   bool has_sent(const siginfo_t& signal) const {
     return is_timer_code(signal.si_code) && signal.si_fd == event_.get();
   }
-  // These two require `can_sample`, and make no system call.
+  // These require `can_sample`, and make no system call.
   bool has_fired() const { return find_record().has_value(); }
+  // For TimerUse::kProgress. Grows each time the timer fires, until it is exhausted.
+  uint64_t get_progress() const;
+  bool is_exhausted() const;
   // Requires TimerUse::kSample. Returns nothing until the timer has fired.
   std::optional<StackSample> find_sample() const;
 
@@ -94,7 +98,7 @@ class TimerSlot {
 
   std::atomic<bool> is_refused_ = false;
   std::mutex mutex_;                                      // Guards the members below.
-  std::array<std::unique_ptr<UserModeTimer>, 2> timers_;  // By TimerUse.
+  std::array<std::unique_ptr<UserModeTimer>, 3> timers_;  // By TimerUse.
   TimePoint use_time_;
   std::optional<bool> may_keep_timers_;
 };

@@ -1,0 +1,71 @@
+# Spare tracers, kept timers, and the cost of a stop
+
+## Problem
+
+On 45240b1, open plus read of 30 spinning ranks took 3.6 floors, and 7 for Python ranks. `stop` and `resume` of 512 ranks took 19 times as long as
+`kill`. The targets are 1.5 floors (2 without perf events), 80 us a rank, and 2.5 times `kill`. **All four are missed.**
+
+The method was a timeline of system calls and preemptions from `perf record -C`. Without `-C`, each `clone` inherits the events and takes
+milliseconds. That artifact first suggested that the `clone` itself was the cost.
+
+## Results
+
+An idle 32-core AMD EPYC VM, three alternating runs, p50 in ms. The floor was 0.8-1.2. The mount process shared the ranks' cores, which
+`bench/busy_node` no longer lets it do.
+
+| measure | 45240b1 | with this entry's changes | the same, resumed at once |
+| --- | --- | --- | --- |
+| C ranks whose stacks change between reads | 3.35-3.57, 251-257 us | 1.97-2.33, 95-117 us | |
+| The same, a read of an open group | 3.04-3.36 | 1.44-1.83 | |
+| A read after 5 idle seconds | 5.2-7.7 | 4.0-5.3 | |
+| Python ranks | 6.7-6.8, 409-437 us | 3.3-3.9, 241-265 us | 5.5-6.4 |
+| Their first read | 59-87 | 60-69 | |
+| C ranks without perf events | 3.0-6.7 | 3.6-5.0 | 3.2-4.0 |
+| `stop`, `resume` | 140-161, 57-72 | 60-66, 19-23 | |
+
+Most of the first two rows' gain is that of [kept timers](unchanged-threads.md#timers). These settings changed nothing beyond the noise: eight workers
+with 0.3 ms each (1.9-2.1), not sampling a worker's own CPU first (2.0-2.3), workers that stay for a minute (3.9-4.1 after the idle time),
+and four interrupting workers (3.3-3.9, with 35% more CPU time).
+
+## Stopped threads
+
+- **A spare tracer.** A new process does not preempt a spinning rank, and waited up to a tick. Each tracer now leaves a successor. Reusing
+  one tracer was rejected: only an exit detaches a sleeping bystander, and every rank with loader processes has those.
+- **A late resume.** A resumed rank took the core of the worker or the event loop for 3.7 ms. Ranks now stay stopped until 0.2 ms after the
+  node's last capture, and at most 1 ms after their tracer's. That is the last column. Without perf events it gained nothing: there the benchmark
+  also refuses short time slices, and the mount process waited for a tick.
+- **The timer that stops a thread** is kept too, and has a ring of one page, since it needs no stack.
+- **The 16 observations of a signal mask** before the first stop share one timer, which fires up to 128 times. Each had its own, and that is the
+  probable cause of the slow first read above, which predates this change. With two ranks the first read took 8-13 ms before and after.
+  Arming a one-shot timer again at once would race with its deferred disabling.
+
+With two ranks on loaded cores, the first three together took Python from 1.9-2.0 ms (fc02d378) to 1.6, and C without perf events from 3.0-6.2 to 1.4-2.6.
+
+## A kept event without its ring
+
+fc02d378 kept the event of a user with a limit on locked memory, and unmapped only its ring. The next `mmap` waits for an RCU grace period, 26-37 ms,
+with the node server's mmap lock held. Root is exempt from the limit, so no benchmark showed it. A process that called `execve` every 2 ms could not be read at
+all. An event now stays only with its ring, and a `poll` shows whether its thread has exited.
+
+## The first read of a training job
+
+784 threads of 72 processes, on four loaded cores: 66-84 ms before and 62-68 ms after, against 490-545 ms for py-spy. A forked worker starts from the code
+mappings of a relative, and a thread from the Python ranges of another, each only as a hint that is checked. That cut `PROCMAP_QUERY` from 22 ms of CPU
+time to 7, and the workers' page reads by about half. The rest is flat: opens 16 ms, reads of memory 25, page faults 12, `status` 11, symbol tables 9, `malloc` 12.
+
+## A stop of 512 ranks
+
+| change, on four loaded cores | `stop` | `resume` |
+| --- | --- | --- |
+| fc02d378 | 110 | 24 |
+| One scan of the processes for the write, not one for each rank | 61 | 21 |
+| The main thread's `status` decides without a listing, and a row is opened once for each change | 50 | 20 |
+
+`kill` sends one signal and confirms nothing, at 6-12 us a rank. A stop saves its row three times, sends two signals, and reads `status` nine times at 6 us each, so
+those reads alone exceed the target. Of 340 us for a stop and a resume, the rows' files take about 85, `status` 55 and the handoffs between threads 35.
+
+## Next steps
+
+- One mapped table in place of a file for each stop, and stops as steps of a pass, so that no worker sleeps for a rank.
+- The open costs 0.5-0.9 ms more than a read. Each start of a process, such as the client's, makes it identify all ranks again.
+- Arming a timer still waits for an interprocessor call, and the floor's interrupt does not ([one-sampler.md](one-sampler.md#the-roofline)).
