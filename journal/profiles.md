@@ -70,8 +70,11 @@ Each row is one run of 10 s for each program, with 4 ranks on 3 cores that a sec
 | The same | Open MPI, without samples of the kernel | 9 | 0 |
 
 The last two misses were 30% more work, and a burst in every tenth step. In a PyTorch DDP job of 3 ranks, it named a slow loader and a larger batch, and nobody in two balanced runs.
-A read of 32,000 simulated profiles on 3 loaded cores took 354-479 ms with the thresholds and 308-548 ms now, in three alternating series of three. The run at 512,000 ranks and the cost
-for LAMMPS were not repeated.
+A read of 32,000 simulated profiles on 3 loaded cores took 354-479 ms with the thresholds and 308-548 ms now, in three alternating series of three. The run at 512,000 ranks and the slowdown
+of LAMMPS were not repeated.
+
+The node server's CPU time for a profile of 5 s, in three alternating runs: 3 ranks of LAMMPS, 110-140 ms before and 110-120 ms now; 2 Python ranks whose main thread waits beside 64
+threads, 60-80 ms before, 360-370 ms with a scan of all threads at each observation, and 110-130 ms now that a scan is repeated after 10 ms for each thread.
 
 ## Measured with the thresholds
 

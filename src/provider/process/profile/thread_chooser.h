@@ -29,18 +29,20 @@ struct AwaitedThread {
 // CPU times count from the first call.
 class ThreadChooser {
  public:
-  // Draws one of the runnable threads. Without any, a dormant thread gives way to the threads in proportion
-  // to their CPU time. Returns nothing for `waiting_thread` itself.
+  // Draws a runnable one of the busiest threads. Without any, a dormant thread gives way to the threads in
+  // proportion to their CPU time. Returns nothing for `waiting_thread` itself.
   std::optional<AwaitedThread> choose_thread(const Process& process, pid_t waiting_thread, bool is_dormant,
                                              std::minstd_rand& random);
   // Returns the thread that has nearly all of the CPU time, or else the main thread.
   pid_t find_dominant_thread(const Process& process);
 
  private:
-  // Omits the threads without CPU time.
-  std::map<pid_t, ThreadTimes> read_changes(const Process& process);
+  // Does nothing if the previous scan is recent.
+  void scan_threads(const Process& process);
 
   std::optional<std::map<pid_t, ThreadTimes>> first_times_;
+  std::vector<std::pair<pid_t, ThreadTimes>> changes_;  // Of the threads with CPU time, the most first.
+  TimePoint next_scan_time_;
 };
 
 }  // namespace tgfs::process
