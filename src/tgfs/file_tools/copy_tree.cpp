@@ -182,7 +182,7 @@ Result<ExitStatus> copy_tree(client::Session& session, const CopyArguments& argu
   copy.erase_progress();
   return status.and_then([&] { return copy.fold_complete_nodes(); })
       .and_then([&](const std::string& nodes) {
-        return write_output(fmt::format("copied {} files of {} bytes to {}\n",
+        return write_output(fmt::format("copied {} files ({} bytes) to {}\n",
                                         plan.small_files.size() + plan.large_files.size(), plan.byte_count,
                                         nodes.empty() ? "no node" : nodes));
       })

@@ -63,7 +63,7 @@ class Gather {
       return make_error(EIO, "no node has delivered {}", arguments_.source);
     return client::fold_set(nodes)
         .and_then([this](const std::string& set) {
-          return write_output(fmt::format("gathered {} files of {} bytes; complete: {}\n", file_count_,
+          return write_output(fmt::format("gathered {} files ({} bytes); complete: {}\n", file_count_,
                                           byte_count_, set.empty() ? "no node" : set));
         })
         .map([&] { return get_exit_status(is_complete && failures_.empty()); });

@@ -23,6 +23,9 @@ Result<ExitStatus> change_file(client::Session& session, const Selection& select
                                const NameChange& change) {
   if (client_protocol::is_named_group_path(file))
     return session.change_name(file, change).status.map([] { return ExitStatus::kComplete; });
+  // A path's `.` is skipped, so this would remove the directory instead of its contents.
+  if (change.action == NameAction::kRemoveTree && (file.ends_with("/.") || file.ends_with("/./")))
+    return make_error(EINVAL, "{}: a path that ends with '.' cannot be removed", file);
   const Result<std::string> path = build_group_path(selection, file);
   if (!path) return forward_error(path);
   Result<GroupReport> report = change_names(session, *path, file, change);
@@ -133,7 +136,10 @@ void add_name_commands(CommandLine& command_line) {
 
   CLI::App& change_mode =
       add_tool(command_line, "chmod", "Changes a file's permissions on every node.", arguments, run_chmod);
-  change_mode.add_option("MODE", arguments->mode, "Octal, or symbolic such as u+x,go-w.")->required();
+  change_mode
+      .add_option("MODE", arguments->mode,
+                  "Octal, or symbolic such as u+x,go-w. Write -w as a-w, or after `--`.")
+      ->required();
   add_files(change_mode);
 }
 

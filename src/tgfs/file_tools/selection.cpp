@@ -63,6 +63,8 @@ std::string escape_literal_path(const std::string& path) {
 
 Result<std::string> build_export_path(const Selection& selection, std::string_view tree,
                                       const std::string& file, std::string_view options) {
+  if (fmt::format("/{}/", file).find("/../") != std::string::npos)
+    return make_error(EINVAL, "path '{}' has the component '..'", file);
   const std::vector<std::string> parts = absl::StrSplit(file, absl::MaxSplits('/', 3));
   const bool is_node_file = parts.size() == 4 && parts[0] == "nodes" && parts[2] == "files";
   if (!is_node_file && !is_group_path(file)) {

@@ -112,10 +112,13 @@ tl::unexpected<Error> make_fixed_name_error(std::string_view path) {
 Status check_name_path(const Path& path, int flags) {
   constexpr size_t kExportDepth = 4;  // nodes/NODE/files/EXPORT
   if (!is_opened_for_writing(flags)) return make_error(EINVAL, "a name is opened with O_RDWR");
-  if (has_literal_component(path, 0, kNodesDirectory) && has_literal_component(path, 2, "files") &&
-      path.components.size() > kExportDepth)
-    return {};
-  return make_fixed_name_error(format_components(path));
+  if (!has_literal_component(path, 0, kNodesDirectory) || !has_literal_component(path, 2, "files") ||
+      path.components.size() < kExportDepth)
+    return make_fixed_name_error(format_components(path));
+  if (path.components.size() > kExportDepth) return {};
+  return make_error(EPERM,
+                    "'{:.200}' would be the root of an export, which cannot change; expected EXPORT/PATH",
+                    path.components.back().text);
 }
 
 OpenFilePointer create_name_file(ScopedGroup group, const MemberFileTraits& traits) {

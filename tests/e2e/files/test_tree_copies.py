@@ -30,7 +30,7 @@ def source(tmp_path):
 
 
 def test_recursive_copy_equals_its_source(cluster, directories, source):
-    assert cluster.run("cp", "-r", source, "rw").stdout == "copied 4 files of 4194309 bytes to sim[0-7]\n"
+    assert cluster.run("cp", "-r", source, "rw").stdout == "copied 4 files (4194309 bytes) to sim[0-7]\n"
     (source / "link").unlink()
     (source / "link").symlink_to("large")
     (source / "large").write_text("short")
