@@ -136,3 +136,27 @@ The second connection attempts were outside the bound on bypass links, so a rela
 One machine leaves two questions. Its namespaces share a kernel, so a SYN probe is answered within the call, and each of its hosts has 160 daemons whose
 links to each other never leave it. Do the probes and the repair work when every node's link crosses a real network? And it cannot run 160,000 nodes: is a lost
 host found within H + 1.2 s there? That needs 32 machines of four cores, which is the least memory for them, and one for the front end.
+
+The machines were virtual, with a tunnel for a network, and one lost half of its CPU time to its host. Every answer was checked, and no read lacked a healthy node.
+
+**16,000 nodes, each on another machine than its relay.** The tunnel limits packets a second, so a read's 500 requests to one machine queue for about 100 ms. That was a collapse
+which no run on one machine had shown.
+
+| version, without any fault | p50 / worst in ms | datagrams of a machine for each read |
+| --- | --- | --- |
+| 0.4.0, three runs | 123-140 / 173-217 | |
+| With the SYN probes | 496 / 1,439 | |
+| And a silence that ends within 0.5 s raises the parent's threshold by up to 250 ms | 332 / 600 | 1,500-3,000 |
+| And a budget of datagram probes | 217 / 505 | 360 |
+| And most of that budget reserved for stragglers, two runs between those of 0.4.0 | 175-193 / 414-428 | |
+
+Every response was later than the 40 ms that cap the first probe's delay, so every link was probed repeatedly. The queue also held the SYN probes, so hosts looked silent, and
+the bypasses added handshakes. Probes now cost a budget: one for four responses, one each 20 ms, and two for each repaired loss. A plain budget of 8 raised the median at 5% loss on
+one machine from 1.3 to 1.5 times that without loss, because needless early probes used it up; with the reserve it is 1.25.
+
+**The remaining factor of 1.4 against 0.4.0 is not explained.** The budget allows 15% more packets, and the front end still bypassed 1 to 4 relays in 50 reads. The next step is to count packets by kind
+behind a `tc` rate limit. With 1% and 5% loss, reads took 228 / 463 and 340 / 622 ms.
+
+**160,000 nodes.** Without a fault, reads took 0.6-2.8 s, and those of 0.4.0 0.5-2.2 s, against 0.37 s on an earlier cluster. So this run can't decide a target of H + 250 ms. The read during the loss of
+a top relay's machine took 2.6 s, and of three machines 2.1 s; with `stragglers=skip`, 1.7 to 3.1 s. A read during the machines' return took 2.9-4.9 s, because it awaits the nodes that are up again while
+their links are rebuilt.

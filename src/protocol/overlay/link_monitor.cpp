@@ -91,8 +91,8 @@ void LinkMonitor::record_evidence(Duration now, const LinkEvidence& evidence, co
     if (probe_time_) probe_time_ = std::min(now, *probe_time_ + (now - silence_start_));
     state_ = LinkState::kConnecting;
   }
-  const Duration max_silence =
-      2 * evidence.round_trip_time + (has_response_ ? kMinHostSilence : kMinConnectSilence);
+  const Duration max_silence = 2 * evidence.round_trip_time + evidence.queue_delay +
+                               (has_response_ ? kMinHostSilence : kMinConnectSilence);
   if (evidence.host_silence > max_silence && !evidence.is_in_transit) presume_silent(now);
   if (is_silent()) {
     if (now - silence_start_ >= timing.get_host_timeout()) state_ = LinkState::kLost;

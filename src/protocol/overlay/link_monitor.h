@@ -30,6 +30,7 @@ struct LinkEvidence {
   bool is_in_transit = false;  // A probe or its response waits behind a message that makes progress.
   Duration round_trip_time{};  // An upper estimate.
   Duration load_delay{};       // As PeerTable::get_load_delay.
+  Duration queue_delay{};      // For how long a congested network may hold an acknowledgment.
 };
 
 class LinkMonitor {
@@ -43,6 +44,10 @@ class LinkMonitor {
   // On the current connection.
   bool has_response() const { return has_response_; }
   bool has_probe() const { return probe_time_.has_value(); }
+  // Empty for a new connection, whose host may have been silent for longer.
+  std::optional<Duration> find_silence_start() const {
+    return is_silent() && has_response_ ? std::optional(silence_start_) : std::nullopt;
+  }
   Duration get_message_time() const { return message_time_; }
 
   void record_connection(Duration now);

@@ -218,6 +218,7 @@ Peer* PeerTable::record_message(LinkId link) {
     peer.error.clear();
   }
   const Duration previous_time = std::exchange(message_time_, get_running_time());
+  record_recovery(peer.monitor.find_silence_start());
   if (const auto delay = peer.monitor.record_message(message_time_))
     probe_delay_ += (std::min(*delay, timing_.heartbeat_interval) - probe_delay_) / kSmoothingDivisor;
   peer.overdue_probe.reset();
@@ -226,6 +227,14 @@ Peer* PeerTable::record_message(LinkId link) {
   if (!peer.report) handle_report(peer, {});
   if (message_time_ - previous_time >= timing_.suspect_timeout) reset_silent_peers();
   return &peer;
+}
+
+// A silence that ends soon was that of a queue. Its bypass has added to the queue, and would cause more.
+void PeerTable::record_recovery(std::optional<Duration> silence_start) {
+  if (!silence_start) return;
+  const Duration duration = get_running_time() - *silence_start;
+  if (duration < 2 * timing_.hedge_delay)
+    queue_delay_ = std::clamp(timing_.hedge_delay / 2 + 2 * duration, queue_delay_, timing_.hedge_delay);
 }
 
 // Invariant: silence during which no peer at all has responded is no evidence about any of them.
@@ -271,10 +280,13 @@ void PeerTable::check_peer(Peer& peer) {
   if (peer.link != kNoLink &&
       (peer.is_awaited || monitor.has_probe() || monitor.get_state() != LinkState::kResponsive)) {
     const Duration round_trip_time = peer.round_trip_time.value_or(max_round_trip_time_);
-    LinkEvidence evidence{environment_.get_host_silence(peer.link), false, round_trip_time, get_load_delay()};
+    LinkEvidence evidence{environment_.get_host_silence(peer.link), false, round_trip_time, get_load_delay(),
+                          queue_delay_};
     evidence.is_in_transit = (monitor.has_probe() || evidence.host_silence > Duration{}) &&
                              environment_.is_link_congested(peer.link);
+    const auto silence_start = monitor.find_silence_start();
     monitor.record_evidence(running_time_, evidence, timing_);
+    if (!monitor.is_silent()) record_recovery(silence_start);
     update_health(peer);
     if (monitor.is_silent() && !monitor.has_probe()) send_heartbeat(peer);
     if (monitor.has_probe() && !peer.overdue_probe) peer.overdue_probe.emplace(environment_, peer.link);

@@ -64,6 +64,8 @@ class PeerTable {
   Duration get_max_round_trip_time() const { return max_round_trip_time_; }
   // Returns how long a healthy peer may take to respond, judging by the recent probes of all peers.
   Duration get_load_delay() const { return 2 * probe_delay_; }
+  // As HedgePolicy::record_operation.
+  void record_operation() { queue_delay_ -= queue_delay_ / 32; }
   // Returns a responsive relay, preferably a child, that can act for the root of `route`, or null. The choice
   // is stable.
   Peer* choose_proxy(const Route& route);
@@ -105,6 +107,7 @@ class PeerTable {
     return now - message_time_ <= 3 * timing_.get_keepalive_interval();
   }
   void check_peer(Peer& peer);
+  void record_recovery(std::optional<Duration> silence_start);
   void reset_silent_peers();
   void update_health(Peer& peer);
   std::string describe_failure(const Peer& peer) const;
@@ -127,6 +130,7 @@ class PeerTable {
   size_t connected_count_ = 0;
   Duration max_round_trip_time_{};
   Duration probe_delay_{};  // Smoothed, from a probe to the next message of its peer.
+  Duration queue_delay_{};  // As in LinkEvidence.
   bool is_orphaned_ = false;
   bool has_aged_peers_ = false;  // Since `reserve_peers` last looked for unused ones.
   bool has_new_report_ = false;

@@ -49,7 +49,10 @@ Router::Router(Environment& environment, Role role, const Timing& timing, const 
 void Router::start_gather(GatherId id, GatherRequest request) {
   const TimePoint now = environment_.get_time();
   peers_.request_tick(now + timing_.get_keepalive_interval());
-  if (!request.is_health_check) hedge_policy_.record_operation();
+  if (!request.is_health_check) {
+    hedge_policy_.record_operation();
+    peers_.record_operation();
+  }
   Gather& gather = gathers_[id];
   gather.id = id;
   gather.pending = request.targets;

@@ -1,6 +1,7 @@
 #include "runtime/transport/probe_schedule.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 namespace tgfs {
@@ -13,6 +14,9 @@ constexpr int kSmoothingDivisor = 8;
 constexpr Duration kLossMemory = std::chrono::seconds(10);
 // The last links that a daemon awaits, at most this fraction of them, are stragglers.
 constexpr size_t kStragglerCountDivisor = 8;
+// The whole budget is open to this fraction of the links, and to this many.
+constexpr size_t kReserveCountDivisor = 4;
+constexpr size_t kMinReserveLinkCount = 4;
 // The fractions of the time so far that pass until the next probe.
 constexpr int kStragglerIntervalDivisor = 8;
 constexpr int kConfirmedIntervalDivisor = 4;
@@ -33,6 +37,7 @@ void ProbeSchedule::begin_wait(LinkId link, Duration round_trip_time, TimePoint 
 void ProbeSchedule::end_wait(LinkId link, TimePoint now) {
   Wait* wait = find_wait(link);
   if (wait == nullptr) return;
+  refill_budget(kRefillInterval / kResponsesPerProbe, now);
   if (wait->sample_start_time != kNever) {
     const bool is_late = now - wait->sample_start_time > first_delay_ + 2 * wait->round_trip_time;
     first_delay_ += is_late ? first_delay_ / kIncreaseDivisor : -first_delay_ / kDecreaseDivisor;
@@ -99,24 +104,43 @@ void ProbeSchedule::record_confirmation(LinkId link, TimePoint now) {
 
 void ProbeSchedule::record_loss(LinkId link, TimePoint now) {
   lossy_until_ = now + kLossMemory;
+  // About as many requests are lost, whose repair only the peer sees.
+  refill_budget(2 * kRefillInterval, now);
   if (Wait* wait = find_wait(link)) wait->sample_start_time = kNever;
 }
 
 std::vector<LinkId> ProbeSchedule::take_due_links(TimePoint now) {
-  std::vector<LinkId> links;
-  wakeup_ = kNever;
-  for (auto& [link, wait] : waits_) {
-    if (wait.probe_time <= now) {
-      links.push_back(link);
-      wait.last_probe_time = now;
-      wait.unconfirmed_time = std::min(wait.unconfirmed_time, now);
-      const Duration interval =
-          std::min((now - wait.unconfirmed_time) / kUnconfirmedIntervalDivisor, kMaxUnconfirmedInterval);
-      wait.probe_time = now + std::max(interval, get_min_interval(wait, now));
-    }
-    wakeup_ = std::min(wakeup_, wait.probe_time);
+  // A link whose probes have had no answer for the longest time is the least likely to gain from another.
+  std::vector<std::pair<TimePoint, LinkId>> due_links;
+  for (const auto& [link, wait] : waits_) {
+    if (wait.probe_time <= now) due_links.emplace_back(wait.unconfirmed_time, link);
   }
+  std::ranges::sort(due_links, std::greater());
+  std::vector<LinkId> links;
+  for (const auto& [unconfirmed_time, link] : due_links) {
+    if (now < get_budget_time()) break;
+    refill_time_ = std::max(refill_time_, now) + kRefillInterval;
+    links.push_back(link);
+    Wait& wait = waits_.at(link);
+    wait.last_probe_time = now;
+    wait.unconfirmed_time = std::min(unconfirmed_time, now);
+    const Duration interval =
+        std::min((now - wait.unconfirmed_time) / kUnconfirmedIntervalDivisor, kMaxUnconfirmedInterval);
+    wait.probe_time = now + std::max(interval, get_min_interval(wait, now));
+  }
+  wakeup_ = kNever;
+  for (const auto& [link, wait] : waits_) wakeup_ = std::min(wakeup_, wait.probe_time);
   return links;
+}
+
+TimePoint ProbeSchedule::get_budget_time() const {
+  const bool has_few_waits =
+      waits_.size() <= std::max(max_link_count_ / kReserveCountDivisor, kMinReserveLinkCount);
+  return refill_time_ - ((has_few_waits ? kMaxBurstProbeCount : kMaxEarlyProbeCount) - 1) * kRefillInterval;
+}
+
+void ProbeSchedule::refill_budget(Duration time, TimePoint now) {
+  if (refill_time_ > now) refill_time_ -= time;
 }
 
 ProbeSchedule::Wait* ProbeSchedule::find_wait(LinkId link) {

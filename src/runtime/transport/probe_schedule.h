@@ -12,13 +12,19 @@ namespace tgfs {
 // A needless probe costs both daemons about as much as a request. So the first one follows when nearly all
 // recent responses had arrived, or nearly all of the current ones have. Later probes follow at intervals in
 // proportion to the wait. After a loss, a peer gets only the time that the answer to a probe takes.
-// See journal/packet-loss.md.
+//
+// Datagrams have no congestion control, and a congested network makes every response late. So all links share
+// a budget of probes, which responses, repairs and time refill. See journal/packet-loss.md.
 class ProbeSchedule {
  public:
   static constexpr Duration kMinInterval = std::chrono::milliseconds(2);
   static constexpr Duration kMaxFirstDelay = std::chrono::milliseconds(40);
   // A responsive peer gets no probe after a longer interval, because TCP would be as fast.
   static constexpr Duration kMaxInterval = std::chrono::milliseconds(200);
+  static constexpr int kMaxBurstProbeCount = 16;
+  static constexpr int kMaxEarlyProbeCount = 2;  // While many responses are due. The rest is for stragglers.
+  static constexpr int kResponsesPerProbe = 4;
+  static constexpr Duration kRefillInterval = std::chrono::milliseconds(20);  // For one probe.
 
   // Waits on one link can overlap. The other calls do nothing for a link without a wait.
   void begin_wait(LinkId link, Duration round_trip_time, TimePoint now);
@@ -40,7 +46,7 @@ class ProbeSchedule {
   // Returns the links that are to be probed now.
   std::vector<LinkId> take_due_links(TimePoint now);
   // No probe is due earlier.
-  TimePoint get_wakeup() const { return wakeup_; }
+  TimePoint get_wakeup() const { return std::max(wakeup_, get_budget_time()); }
 
  private:
   struct Wait {
@@ -55,6 +61,9 @@ class ProbeSchedule {
   };
 
   Wait* find_wait(LinkId link);
+  // Returns the time from which the budget allows a probe.
+  TimePoint get_budget_time() const;
+  void refill_budget(Duration time, TimePoint now);
   void schedule_stragglers(TimePoint now);
   Duration get_first_delay(const Wait& wait, TimePoint now) const;
   Duration get_min_interval(const Wait& wait, TimePoint now) const;
@@ -65,6 +74,7 @@ class ProbeSchedule {
   Duration first_delay_ = kMaxFirstDelay / 2;
   Duration confirmation_delay_ = kMinInterval;  // From a probe to its answer, smoothed.
   TimePoint lossy_until_;
+  TimePoint refill_time_;  // When the budget will be full again.
   TimePoint wakeup_ = kNever;
 };
 

@@ -16,6 +16,21 @@ TEST_F(ProbeTest, LateNodeIsAwaitedForMostOfTheTimeout) {
   }
 }
 
+TEST_F(ProbeTest, ShortSilencesOfACongestedNetworkCauseFewBypasses) {
+  Group& group = open_group();
+  const auto read_during_silence = [&] {
+    network_.block_route(kFrontEndHost, kUpperRelay);
+    scheduler_.schedule_after(90ms, [this] { network_.unblock_route(kFrontEndHost, kUpperRelay); });
+    EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15");
+    scheduler_.run_for(200ms);
+  };
+  for (int count = 0; count < 20; ++count) read_during_silence();
+  EXPECT_EQ(get_counter("front_end_hedges"), 1);
+  for (int count = 0; count < 200; ++count) wait_for_result(recorder_.read_group(group));
+  read_during_silence();
+  EXPECT_EQ(get_counter("front_end_hedges"), 2);
+}
+
 TEST_F(ProbeTest, HungNodeDoesNotUseUpALongTimeout) {
   Group& group = open_group({.timeout = 1h});
   pause_daemon(kNode0);

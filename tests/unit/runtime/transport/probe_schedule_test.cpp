@@ -71,9 +71,31 @@ TEST_F(ProbeScheduleTest, LossesDoNotRaiseTheFirstDelay) {
 TEST_F(ProbeScheduleTest, SlowResponsesAreProbedEarlyForAWhileAfterALoss) {
   run_operations(10, 100ms);
   schedule_.record_loss(1, now_);
-  EXPECT_GE(run_operations(1, 5ms), kLinkCount);
+  EXPECT_GE(run_operations(1, 5ms), ProbeSchedule::kMaxEarlyProbeCount);
   advance_time(1min);
   EXPECT_EQ(run_operations(1, 5ms), 0);
+}
+
+TEST_F(ProbeScheduleTest, CongestionCausesFewProbesAndLeavesSomeForAStraggler) {
+  constexpr int kOperationCount = 20;
+  constexpr Duration kResponseTime = 140ms;
+  schedule_.record_loss(1, now_);
+  EXPECT_LE(run_operations(kOperationCount, kResponseTime),
+            kOperationCount * (kLinkCount / ProbeSchedule::kResponsesPerProbe +
+                               kResponseTime / ProbeSchedule::kRefillInterval) +
+                ProbeSchedule::kMaxEarlyProbeCount);
+  begin_waits();
+  advance_time(kResponseTime);
+  end_waits(kLinkCount - 1);
+  EXPECT_GE(advance_time(ProbeSchedule::kMaxFirstDelay * 2), 1);
+}
+
+TEST_F(ProbeScheduleTest, LostLinksDoNotTakeTheProbesOfAnother) {
+  begin_waits();
+  advance_time(1s);
+  schedule_.begin_wait(kLinkCount + 1, {}, now_);
+  now_ += 1s;
+  EXPECT_EQ(schedule_.take_due_links(now_).at(0), kLinkCount + 1);
 }
 
 TEST_F(ProbeScheduleTest, StragglersAreProbedSoonAfterTheOtherResponses) {
