@@ -74,3 +74,8 @@ keep their links until those expire.
 
 A false alarm: the last row first measured 449 ms at 160,000 nodes, and 58 ms with glibc's fast bins off. All daemons
 share one heap here, so the scale mode turns fast bins off.
+
+## A pause at the deadline
+
+In seed 201 of `--overload`, a node awaited a stuck member for 4 s, and was then paused until the deadline. Its other members timed out, which the rule "a single pause under 3 s is no failure"
+rejected. A node sends one reply, so nothing could have brought them. The checker now accepts exactly that: a pause that begins while the node awaits a member of the operation, and outlasts the operation.

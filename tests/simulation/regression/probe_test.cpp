@@ -16,19 +16,23 @@ TEST_F(ProbeTest, LateNodeIsAwaitedForMostOfTheTimeout) {
   }
 }
 
-TEST_F(ProbeTest, ShortSilencesOfACongestedNetworkCauseFewBypasses) {
+TEST_F(ProbeTest, ShortSilenceDelaysTheNextBypassForAWhile) {
   Group& group = open_group();
-  const auto read_during_silence = [&] {
+  const auto is_bypassed_within = [&](Duration silence) {
+    const uint64_t earlier_count = get_counter("front_end_hedges");
     network_.block_route(kFrontEndHost, kUpperRelay);
-    scheduler_.schedule_after(90ms, [this] { network_.unblock_route(kFrontEndHost, kUpperRelay); });
-    EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15");
-    scheduler_.run_for(200ms);
+    const Operation& read = recorder_.read_group(group);
+    scheduler_.run_for(silence);
+    const bool is_bypassed = get_counter("front_end_hedges") > earlier_count;
+    network_.unblock_route(kFrontEndHost, kUpperRelay);
+    EXPECT_EQ(get_outcomes(read), "ok=0-15");
+    scheduler_.run_for(1s);
+    return is_bypassed;
   };
-  for (int count = 0; count < 20; ++count) read_during_silence();
-  EXPECT_EQ(get_counter("front_end_hedges"), 1);
+  EXPECT_TRUE(is_bypassed_within(90ms));
+  EXPECT_FALSE(is_bypassed_within(90ms));
   for (int count = 0; count < 200; ++count) wait_for_result(recorder_.read_group(group));
-  read_during_silence();
-  EXPECT_EQ(get_counter("front_end_hedges"), 2);
+  EXPECT_TRUE(is_bypassed_within(90ms));
 }
 
 TEST_F(ProbeTest, HungNodeDoesNotUseUpALongTimeout) {

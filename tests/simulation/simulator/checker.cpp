@@ -277,7 +277,7 @@ void Checker::check_healthy_members(const Operation& operation) {
   const TimePoint sample_time = get_sampling_operation(history_, operation).issue_time;
   const auto is_healthy = [&](const ModelProcess* process) {
     return process->exit_step == kNoStep && process->slow_until < sample_time &&
-           is_node_healthy(process->node, operation);
+           is_node_healthy(process->node, operation) && !is_reply_held_by_pause(process->node, operation);
   };
   for (const auto& [member, outcome] : operation.outcomes) {
     if (outcome == "ok" || (outcome == "omitted" && operation.group->spec.max_bytes)) continue;
@@ -336,6 +336,17 @@ bool Checker::has_time_to_complete(const Operation& operation) const {
     if (index < operation.index) start_time = std::max(start_time, history_.operations[index].return_time);
   }
   return start_time <= operation.issue_time + operation.group->spec.timeout - kMinTimeToComplete;
+}
+
+bool Checker::is_reply_held_by_pause(uint32_t node, const Operation& operation) const {
+  const NodeFaults& faults = history_.node_faults[node];
+  const auto is_slow = [&](const ModelProcess* process) {
+    return process->node == node && process->slow_until >= faults.pause_start;
+  };
+  return faults.pause_end >= operation.return_time &&
+         std::ranges::any_of(operation.outcomes, [&](const auto& entry) {
+           return std::ranges::any_of(operation.group->membership->candidates.at(entry.first), is_slow);
+         });
 }
 
 bool Checker::is_node_healthy(uint32_t node, const Operation& operation) const {

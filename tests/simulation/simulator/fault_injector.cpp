@@ -86,6 +86,11 @@ void FaultInjector::pause_daemon(HostIndex host) {
   const Duration max_pause = cluster_.get_role(host) == Role::kNode ? 3s : 1s;
   if (duration >= max_pause || daemon.get_pause_count() > 0) record_impairment(host, duration);
   if (duration >= 400ms) record_straggler(host, duration);
+  if (cluster_.get_role(host) == Role::kNode) {
+    NodeFaults& faults = history_.node_faults[host - cluster_.get_node_host(0)];
+    faults.pause_start = scheduler_.get_time();
+    faults.pause_end = faults.pause_start + duration;
+  }
   daemon.pause();
   scheduler_.schedule_after(duration, [&daemon] { daemon.resume(); });
 }

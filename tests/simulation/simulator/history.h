@@ -65,6 +65,8 @@ struct NodeFaults {
   TimePoint impaired_until;  // Includes the time to recover.
   TimePoint last_crash_time;
   TimePoint straggling_until;  // The end of a fault that only `stragglers=skip` need not outlast.
+  TimePoint pause_start;       // Of the last pause.
+  TimePoint pause_end;
 };
 
 struct History {
