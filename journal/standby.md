@@ -54,17 +54,22 @@ The simulator's roaming clients found nothing in 3,000 seeds. The history checke
 its roster with `unknown_nodes`, a restore dropped that entry, and all `NodeId` values moved. The count in the lineage record caught that only
 until another daemon had joined, also without a standby. The entry now keeps its place, and the record has a checksum of the order.
 
+After a reboot, `tgfs up` and `down` on the old host talked to their own front end, which stepped down in the middle of their calls. A first front
+end with a restored roster now accepts no client until a daemon has responded, for at most 0.5 s.
+
+A cut of only the primary's input took 4.9 s, because its heartbeats still reached the witnesses. They now count a host that acknowledges nothing as lost: 1.6 s.
+
 ## Measured
 
 `bench/run front-end-faults` and `bench/run takeover`, on a loaded 32-core machine: from the fault to the end of a complete, checked read on an open descriptor, in ms.
 
 | fault | 2,000 or 3,000 nodes, 3 cores | 16,000 nodes, 32 cores |
 | --- | --- | --- |
-| The front end is killed. | | 677, worst of three 973 |
-| It is stopped. | | 2,862, worst 2,927 |
-| Its host is lost. | 1,526-1,625 | 1,942 |
-| It is killed with its supervisor. | 1,701-1,763 | 1,831 |
-| Both are stopped. | 2,498-2,510; 4,142 with a first limit of 4 s | 2,687 |
+| The front end is killed. | 144, worst of five 154 | 677, worst of three 973 |
+| It is stopped. | 2,389, worst 2,403 | 2,862, worst 2,927 |
+| Its host is lost. | 1,526-1,629 | 1,942 |
+| It is killed with its supervisor. | 1,701-1,865 | 1,831 |
+| Both are stopped. | 2,498-2,592; 4,142 with a first limit of 4 s | 2,687 |
 
 Open plus read at 2,000 nodes, p50 of three alternating rounds: 38.3-40.0 without a standby, 40.0-40.7 with one, and 42.1-46.3 forwarded. At 16,000
 nodes the noise hid any difference: 79-116, 84-105 and 100-107.

@@ -1,6 +1,7 @@
 #include "tgfsd/front_end_daemon.h"
 
 #include <filesystem>
+#include <map>
 
 #include "base/common/isolated_fork.h"
 #include "base/common/thread_pool.h"
@@ -17,6 +18,8 @@ namespace {
 
 constexpr Duration kRecordRenewalInterval = std::chrono::seconds(30);
 constexpr Duration kRecordRemovalTimeout = std::chrono::seconds(1);
+constexpr Duration kFirstResponseTimeout = std::chrono::milliseconds(500);
+constexpr Duration kFirstResponsePollInterval = std::chrono::milliseconds(2);
 
 Result<FrontEndConfig> load_front_end_config(const DaemonOptions& options, const DaemonSettings& settings) {
   const auto epoch = settings.session->increment_epoch();
@@ -80,6 +83,37 @@ Status check_advertised_address(const std::string& front_end_address, const Daem
                     identity.address, identity.name, front_end_address);
 }
 
+// Returns whether some daemon has neither responded nor failed, and none is up.
+bool is_awaiting_first_response(FrontEnd& front_end) {
+  std::map<Health, uint64_t> counts;
+  for (const auto& [name, count] : front_end.get_counters()) {
+    for (const Health health : {Health::kUp, Health::kSuspect}) {
+      if (name == get_health_counter_name(Role::kNode, health) ||
+          name == get_health_counter_name(Role::kRelay, health))
+        counts[health] += count;
+    }
+  }
+  return counts[Health::kUp] == 0 && counts[Health::kSuspect] > 0;
+}
+
+// A standby may have taken over while this host was down, which the first daemon to respond reports. The
+// clients that wait until then reach the successor.
+std::shared_ptr<void> defer_clients(EventLoop& loop, FrontEnd& front_end, ClientServer& server,
+                                    const FrontEndActivity& activity) {
+  if (!is_awaiting_first_response(front_end)) return nullptr;
+  server.set_accepting(false);
+  const auto timer = std::make_shared<std::unique_ptr<Timer>>();
+  *timer = loop.create_timer(
+      [&front_end, &server, &activity, &self = *timer, deadline = Clock::now() + kFirstResponseTimeout] {
+        if (activity.phase == FrontEndPhase::kSteppingDown) return;
+        if (Clock::now() >= deadline || !is_awaiting_first_response(front_end))
+          return server.set_accepting(true);
+        self->set_expiry(Clock::now() + kFirstResponsePollInterval);
+      });
+  (*timer)->set_expiry(Clock::now());
+  return timer;
+}
+
 Status serve_clients(DaemonRuntime& runtime, FrontEnd& front_end, const SessionDirectory& session,
                      const std::shared_ptr<SessionRecord>& record, const DaemonOptions& options,
                      Startup& startup, const Supervision* supervision) {
@@ -114,6 +148,9 @@ Status serve_clients(DaemonRuntime& runtime, FrontEnd& front_end, const SessionD
       create_client_server(runtime.get_loop(), file_system, front_end,
                            supervision != nullptr ? supervision->listener : **own_listener, finish_shutdown);
   remote_server = server.get();
+  const auto deferral = supervision != nullptr && supervision->restart_cause.empty()
+                            ? defer_clients(runtime.get_loop(), front_end, *server, supervision->activity)
+                            : nullptr;
   MountProcess mount;
   if (Status status = supervision == nullptr ? mount.start(options, session) : Status(); !status)
     return status;

@@ -172,6 +172,8 @@ class SessionShutdown {
     if (is_roster_lost && plan_.hosts.empty() && !session_.has_state(SavedState::kRoster)) return {};
     LaunchPlan plan = plan_;
     plan.mount_point.clear();
+    // If the standby has taken over, the supervisor forwards this command to it.
+    plan.should_restart = !plan.standby_host.empty();
     if (const auto address = restart_front_end(session_, plan); !address) return forward_error(address);
     if (is_roster_lost) {
       // Only the daemons that join again are known.

@@ -36,6 +36,8 @@ class SocketServer final : public ClientServer {
     owner_check_timer_->set_expiry(Clock::now() + kOwnerCheckInterval);
   }
 
+  void set_accepting(bool is_accepting) override { watch_->set_interest(is_accepting, false); }
+
   FileDescriptor connect_remote_client() override {
     Result<DescriptorPair> sockets = create_socket_pair(SOCK_STREAM | SOCK_NONBLOCK);
     if (!sockets) return {};

@@ -35,6 +35,8 @@ class ClientServer {
  public:
   virtual ~ClientServer() = default;
 
+  // While this is false, new connections wait in the listener's backlog.
+  virtual void set_accepting(bool is_accepting) = 0;
   // Returns the client's end of a new connection, for a client on another host. Empty on failure.
   virtual FileDescriptor connect_remote_client() = 0;
 };

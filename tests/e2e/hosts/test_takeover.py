@@ -66,3 +66,29 @@ def test_stopped_ranks_keep_their_holders_across_a_partition(network, rank_pids,
     wait_until(lambda: read_states(network, rank_pids) == ["S", "T"], "the release")
     network.run_command("tgfs", "down", host=down_host)
     wait_until(lambda: read_states(network, rank_pids) == ["S", "S"], "the resume")
+
+
+def kill_front_end(network, host):
+    """Kill the supervisor, and with it the front end, as a reboot does."""
+    pid = network.get_daemons()["front_end"]["pid"]
+    supervisor_pid = network.run_command("ps", "-o", "ppid=", pid, host=host).stdout.strip()
+    network.run_command("kill", "-KILL", supervisor_pid, host=host)
+
+
+@pytest.mark.parametrize("should_run_up", [False, True])
+def test_rebooted_primary_can_end_the_session_or_become_the_standby(network, rank_pids, should_run_up):
+    network.run_command("tgfs", "up", "--hosts", ",".join(NODES), "--standby", STANDBY_HOST)
+    wait_until(lambda: read_counters(network, "login")["standbys"] == 1, "the standby")
+    network.run_command("tgfs", "write", "jobs/job/@all/ctl", "stop")
+    network.run_command("tgfs", "mkdir", "groups/kept", host=STANDBY_HOST)
+    kill_front_end(network, "login")
+    wait_until(lambda: read_counters(network, STANDBY_HOST).get("takeovers") == 1, "the takeover")
+    assert network.run_command("tgfs", "read", "jobs/job/@all/status", host=STANDBY_HOST).stdout
+
+    if should_run_up:
+        network.run_command("tgfs", "up")
+        wait_until(lambda: read_counters(network, STANDBY_HOST).get("standbys") == 1, "the new standby")
+        assert network.run_command("tgfs", "ls", "groups").stdout.split() == ["kept"]
+        assert read_states(network, rank_pids) == ["T", "T"]
+    network.run_command("tgfs", "down")
+    wait_until(lambda: read_states(network, rank_pids) == ["S", "S"], "the resume")
