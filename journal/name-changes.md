@@ -44,3 +44,10 @@ The mount refuses a change unless every member passes the check, because its cal
 - `fchmod` seemed to be a change of a name. But `tar` and `copy_file` make a file read-only before its commit, and the node opened it again for that.
   It now keeps its descriptors from such a call on.
 - The test for "the path has a link" missed a link to a sibling directory, which cannot form a cycle and had never mattered.
+
+## What remains
+
+- `rm -r` of a group on the mount fails at a link to a directory, and at a dangling one, which a group does not list. `tgfs rm -r` removes both.
+- With a set of names, a directory that some of the nodes lack lists `@:partial`. `rm -r` removes everything else, and then fails for that entry.
+- The mount ignores a directory's new times, and has no hard links. `rsync` to a group fails.
+- Each file of `tgfs cp -r` takes two round trips, four files at a time: 1,299 small files to 16 nodes took 5.2 s on 3 loaded cores. An archive that the nodes unpack would save those.

@@ -8,7 +8,7 @@ Demonstrations ran on Linux 7.3, without tgfs. "bindfs" is a mirror of a local d
 replacement counts as having happened at its open, and the appended bytes follow it. The node keeps the old size and a digest of the last 4 KiB,
 so a rewrite is not taken for an append. Growth that equals the staged bytes is not kept either: it is the commit of a member that shares the file, or
 the file was the source. The commit reads until the end of the file, and then sets the final size in one call. An append between those two
-system calls is still lost, since Linux has no conditional truncation. Only truncating at the open avoids that, which makes `cp MEMBER GROUP` lose
+system calls is still lost, since Linux has no conditional truncation: of 200 commits, 1 had a gap at 1,000 lines a second, and 134 beside a loop that only appends. Only truncating at the open avoids that, which makes `cp MEMBER GROUP` lose
 everything. Members that share a growing file can also repeat or drop the bytes that are appended during their commits.
 
 **An editor wrote the merged result to every member.** See [changes of names](name-changes.md).

@@ -77,7 +77,7 @@ COMMANDS = {
     "chmod -R go-rx $D/tree": (AS_LOCAL, AS_LOCAL),
     "chmod +x $D/secret": (REFUSED, AS_LOCAL),
     "chmod 600 $D/linked/file": (REFUSED, AS_LOCAL),
-    "chown 1:1 $D/conf": (REFUSED, REFUSED),
+    "chown 1:1 $D/conf": (REFUSED, REFUSED) if os.geteuid() == 0 else (None, None),
     "test $(stat -c %a $D/conf $D/tree | xargs | tr ' ' ,) = 644,755": (AS_LOCAL, AS_LOCAL),
     # These would put the merged result in the place of the members' contents.
     "sed -i s/of/on/ $D/conf": (REFUSED, AS_LOCAL),
