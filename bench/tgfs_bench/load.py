@@ -64,7 +64,9 @@ def measure_jobs(client: TimedClient, arguments: argparse.Namespace) -> Json:
     def sample_jobs(kind: str) -> Json:
         return sample_paths(
             arguments.samples,
-            lambda: cluster.mount / cluster.get_job_path("stack", job=f"{kind}{random.randrange(copy_count)}"),
+            lambda: (
+                cluster.mount / cluster.get_job_path("stack", job=f"{kind}{random.randrange(copy_count)}")
+            ),
             lambda data: client.model.check_stacks(json.loads(data)),
         )
 

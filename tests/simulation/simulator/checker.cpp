@@ -343,7 +343,9 @@ bool Checker::is_reply_held_by_pause(uint32_t node, const Operation& operation) 
   const auto is_slow = [&](const ModelProcess* process) {
     return process->node == node && process->slow_until >= faults.pause_start;
   };
-  return faults.pause_end >= operation.return_time &&
+  const bool has_expired =
+      operation.return_time >= operation.issue_time + operation.group->spec.timeout * 9 / 10;
+  return has_expired && faults.pause_end >= operation.return_time &&
          std::ranges::any_of(operation.outcomes, [&](const auto& entry) {
            return std::ranges::any_of(operation.group->membership->candidates.at(entry.first), is_slow);
          });

@@ -39,7 +39,7 @@ class Checker {
   // refused.
   bool is_overloaded(const Operation& operation) const;
   bool has_time_to_complete(const Operation& operation) const;
-  // Whether a pause began while `node` awaited a slow member, and lasted until `operation` returned.
+  // Whether a pause began while `node` awaited a slow member, and lasted until the deadline of `operation`.
   bool is_reply_held_by_pause(uint32_t node, const Operation& operation) const;
   bool is_node_healthy(uint32_t node, const Operation& operation) const;
 

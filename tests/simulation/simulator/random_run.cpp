@@ -78,8 +78,7 @@ void check_recovery(Scheduler& scheduler, Cluster& cluster, Recorder& recorder) 
 RunResult run_seed(uint64_t seed, bool is_tracing, bool has_overload) {
   Scheduler scheduler(seed, is_tracing);
   ClusterOptions options = draw_cluster_options(scheduler, seed);
-  if (has_overload)
-    options.load_limits = {scheduler.draw_one<uint64_t>({1, 32}), scheduler.draw_below(3), 1};
+  if (has_overload) options.load_limits = {scheduler.draw_one<uint64_t>({1, 32}), scheduler.draw_below(3), 1};
   Cluster cluster(scheduler, options);
   JobRanks& job = cluster.get_model().job_ranks;
   job.has_unique_name = job.has_unique_ranks = has_overload && scheduler.draw_percent(50);
