@@ -47,6 +47,8 @@ A first version accused two ranks of a balanced Open MPI job on shared cores, wh
 and its CPU waits were taken from all stacks alike. But a wait that yields has nearly all of them, so the ranks that waited most seemed to work least. Python and hosts without
 perf events have the same bias. A node now also reports how much work this can hide, and a rank must exceed the median of that upper bound. The bound alone missed
 the straggler of such a job in 3 of 3 runs, so a thread that has 90% of the CPU time beside a dormant main thread gets the ring, which samples by CPU time.
+The bound also lost a straggler with a deep stack in 7 of 8 runs at 8 ranks a core. Such processes, and Python, therefore keep the ring beside their captures: its inner frames
+decide the shares. Only hosts without perf events, and pools of threads, still depend on the bound.
 
 A rank's most favorable period counts as its second, because among many ranks one pause is significant. Differences below 15% of the work are ignored:
 equal code on two cores can differ as much, and no test separates that.

@@ -9,7 +9,7 @@
 namespace tgfs::process {
 namespace {
 
-// Beyond either, a stack ends at a known caller with kOmittedFrame. They bound a process's tree to about 3
+// Beyond either, a stack ends at a known caller with kOmittedFrame. They bound a process's tree to about 6
 // MB.
 constexpr size_t kMaxNodeCount = 4096;
 constexpr size_t kMaxDepth = 256;
@@ -31,30 +31,34 @@ IntervalTimes add_times(const IntervalTimes& first, const IntervalTimes& second)
 
 }  // namespace
 
-uint32_t CallTree::add_frame(uint32_t parent, const unwind::Frame& frame) {
+uint32_t CallTree::add_frame(uint32_t parent, const unwind::Frame& frame, size_t& node_count) {
   Key key{parent, frame.file ? frame.file->code.get() : nullptr,
           frame.file ? frame.function_start.value_or(frame.address) : 0, frame.text};
   if (const auto position = indexes_.find(key); position != indexes_.end()) return position->second;
-  if (nodes_.size() >= kMaxNodeCount && frame.text != kOmittedFrame) return 0;
+  if (node_count >= kMaxNodeCount && frame.text != kOmittedFrame) return 0;
+  ++node_count;
   nodes_.push_back({parent, frame});
   return indexes_[std::move(key)] = nodes_.size() - 1;
 }
 
-uint32_t CallTree::add_stack(const unwind::Stack& stack) {
-  uint32_t index = stack.is_complete && !stack.frames.empty() ? 0 : add_frame(0, {.text = "[truncated]"});
+uint32_t CallTree::add_stack(const unwind::Stack& stack, size_t& node_count) {
+  uint32_t index =
+      stack.is_complete && !stack.frames.empty() ? 0 : add_frame(0, {.text = "[truncated]"}, node_count);
   for (size_t depth = 0; depth < stack.frames.size(); ++depth) {
-    const uint32_t child = depth < kMaxDepth ? add_frame(index, stack.frames[depth]) : 0;
-    if (child == 0) return add_frame(index, {.text = std::string(kOmittedFrame)});
+    const uint32_t child = depth < kMaxDepth ? add_frame(index, stack.frames[depth], node_count) : 0;
+    if (child == 0) return add_frame(index, {.text = std::string(kOmittedFrame)}, node_count);
     index = child;
   }
   return index;
 }
 
 void CallTree::add_sample(ThreadState state, const unwind::Stack& stack, Duration weight) {
-  std::vector<Weights>& weights = nodes_[add_stack(stack)].weights;
+  const bool is_shown = state != ThreadState::kRunningInnerFrames;
+  std::vector<Weights>& weights =
+      nodes_[add_stack(stack, is_shown ? shown_node_count_ : inner_node_count_)].weights;
   weights.resize(kSlotCount);
   weights[get_slot_index()][static_cast<size_t>(state)] += static_cast<float>(to_seconds(weight));
-  ++sample_count_;
+  sample_count_ += is_shown ? 1 : 0;
 }
 
 void CallTree::finish_interval(const IntervalTimes& times) {
@@ -73,7 +77,7 @@ void CallTree::merge_slots() {
   merge_pairs(slots_, add_times);
   for (Node& node : nodes_) {
     merge_pairs(node.weights, [](const Weights& first, const Weights& second) {
-      return Weights{first[0] + second[0], first[1] + second[1]};
+      return Weights{first[0] + second[0], first[1] + second[1], first[2] + second[2]};
     });
   }
 }
@@ -83,7 +87,8 @@ CallTree::Period CallTree::summarize_period(size_t begin_slot, size_t end_slot) 
       std::accumulate(slots_.begin() + begin_slot, slots_.begin() + end_slot, IntervalTimes(), add_times);
   Period period{.cpu_wait_time = std::max(to_seconds(times.cpu_wait), 0.0)};
   double assigned_time = period.cpu_wait_time;
-  for (const ThreadState state : {ThreadState::kRunning, ThreadState::kBlocked}) {
+  for (const ThreadState state :
+       {ThreadState::kRunning, ThreadState::kBlocked, ThreadState::kRunningInnerFrames}) {
     std::vector<double>& weights = period.node_times[static_cast<size_t>(state)];
     weights.resize(nodes_.size());
     for (size_t index = 0; index < nodes_.size(); ++index) {
@@ -92,11 +97,11 @@ CallTree::Period CallTree::summarize_period(size_t begin_slot, size_t end_slot) 
     }
     const double total_weight = std::accumulate(weights.begin(), weights.end(), 0.0);
     if (total_weight <= 0) continue;
-    const double time = state == ThreadState::kRunning ? to_seconds(times.running)
+    const double time = state != ThreadState::kBlocked ? to_seconds(times.running)
                                                        : std::clamp(to_seconds(times.blocked), 0.0,
                                                                     kMaxBlockedTimePerWeight * total_weight);
     for (double& weight : weights) weight *= time / total_weight;
-    assigned_time += time;
+    if (state != ThreadState::kRunningInnerFrames) assigned_time += time;
   }
   period.total_time = std::max(to_seconds(get_total_time(times)), assigned_time);
   return period;
@@ -108,15 +113,19 @@ evidence::TimeShares::value_type CallTree::compute_shares(const Period& period,
                                                           std::span<const evidence::TimeUse> uses) const {
   using enum evidence::TimeUse;
   std::map<evidence::TimeUse, double> totals{{kCpuWait, period.cpu_wait_time}};
-  for (const ThreadState state : {ThreadState::kRunning, ThreadState::kBlocked}) {
+  const bool has_inner_frames =
+      std::ranges::any_of(period.node_times[static_cast<size_t>(ThreadState::kRunningInnerFrames)],
+                          [](double time) { return time > 0; });
+  for (const ThreadState state :
+       {has_inner_frames ? ThreadState::kRunningInnerFrames : ThreadState::kRunning, ThreadState::kBlocked}) {
     std::map<evidence::TimeUse, double> times;
     for (size_t node = 1; node < nodes_.size(); ++node)
       times[uses[node]] += period.node_times[static_cast<size_t>(state)][node];
     for (const auto& [use, time] : times) totals[use] += time;
     // The blocked state has the CPU waits of the threads that the main thread awaits.
-    const double cpu_wait = state == ThreadState::kBlocked ? times[kCpuWait]
-                            : is_sampled_by_wall_time_     ? period.cpu_wait_time
-                                                           : 0;
+    const double cpu_wait = state == ThreadState::kBlocked                  ? times[kCpuWait]
+                            : is_sampled_by_wall_time_ && !has_inner_frames ? period.cpu_wait_time
+                                                                            : 0;
     if (const double wait = times[kSleep] + times[kCommunication]; wait > 0)
       totals[kHiddenWork] += std::min(wait, cpu_wait * times[kWork] / (times[kWork] + wait));
   }

@@ -12,7 +12,14 @@ namespace tgfs::process {
 
 inline constexpr std::string_view kCpuWaitFrame = "[waiting for a CPU]";
 
-enum class ThreadState : uint8_t { kRunning, kBlocked };
+enum class ThreadState : uint8_t {
+  kRunning,
+  kBlocked,
+  // A second series of kRunning, by CPU time and with only the inner frames. It decides the shares, and is
+  // not shown.
+  kRunningInnerFrames,
+};
+inline constexpr size_t kThreadStateCount = 3;
 
 // How a thread has spent one interval, by the scheduler's counters. A counter can lag, so a single value may
 // be negative.
@@ -38,7 +45,7 @@ class CallTree {
  private:
   // When the slots are full, pairs of them merge, so a period has at least two.
   static constexpr size_t kSlotCount = 4 * evidence::kPeriodCount;
-  using Weights = std::array<float, 2>;  // In seconds, by ThreadState.
+  using Weights = std::array<float, kThreadStateCount>;  // In seconds, by ThreadState.
 
   struct Node {
     uint32_t parent = 0;
@@ -47,15 +54,17 @@ class CallTree {
   };
   // In seconds.
   struct Period {
-    std::array<std::vector<double>, 2> node_times;  // By ThreadState. Of each node's own stack.
+    std::array<std::vector<double>, kThreadStateCount>
+        node_times;  // By ThreadState. Of each node's own stack.
     double cpu_wait_time = 0;
     double total_time = 0;  // Includes the time without a sample.
   };
   // The parent, and the function's file and address, or else its text.
   using Key = std::tuple<uint32_t, const unwind::CodeFile*, uint64_t, std::string>;
 
-  uint32_t add_frame(uint32_t parent, const unwind::Frame& frame);
-  uint32_t add_stack(const unwind::Stack& stack);
+  // `node_count` is that of the series, each of which has its own limit.
+  uint32_t add_frame(uint32_t parent, const unwind::Frame& frame, size_t& node_count);
+  uint32_t add_stack(const unwind::Stack& stack, size_t& node_count);
   size_t get_slot_index() const { return elapsed_time_ / slot_duration_; }
   void merge_slots();
   Period summarize_period(size_t begin_slot, size_t end_slot) const;
@@ -69,6 +78,8 @@ class CallTree {
   Duration slot_duration_ = std::chrono::milliseconds(75);
   Duration elapsed_time_{};
   uint64_t sample_count_ = 0;
+  size_t shown_node_count_ = 0;
+  size_t inner_node_count_ = 0;
   bool is_sampled_by_wall_time_ = false;
 };
 

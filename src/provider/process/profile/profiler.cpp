@@ -34,7 +34,9 @@ constexpr Duration kCaptureTimeout = 1s;
 // A main thread that has not run for this long has left its work to other threads.
 constexpr Duration kDormantTime = 1s;
 constexpr std::string_view kThreadFrame = "[thread]";
-// The ring is given up once this many samples, and a tenth of all, have lacked the outer frames.
+// They reach the communication call of a thread that spins in one.
+constexpr std::ptrdiff_t kInnerFrameCount = 24;
+// Stacks are captured once this many samples, and a tenth of all, have lacked the outer frames.
 constexpr uint64_t kMinTruncatedCount = 5;
 
 // Observes one thread at about 20 Hz: the main thread, or while that is dormant, a thread that does all the
@@ -76,6 +78,7 @@ class Sampler {
     return dormant_frames_.empty() ? pid : thread_chooser_.find_dominant_thread(*process_);
   }
 
+  bool has_whole_samples() const { return ring_ && !needs_captures_; }
   bool is_main_dormant() const { return Clock::now() - main_run_time_ > kDormantTime; }
 
   void sample_interval() {
@@ -98,17 +101,15 @@ class Sampler {
   }
 
   Status observe_thread(bool is_running, Duration time) {
-    const bool is_sampled = ring_ && is_running;
+    const bool is_sampled = has_whole_samples() && is_running;
     auto address_space = open_address_space(*process_, *modules_);
     if (!address_space) return forward_error(address_space);
     if (ring_) ring_->take_samples([&](SampledStack& sample) { add_ring_sample(sample, *address_space); });
     PythonCapture python(*address_space);
     // Python's frames are on the heap, which a sample lacks.
-    const bool needs_captures = python.get_installation() || (truncated_count_ >= kMinTruncatedCount &&
-                                                              truncated_count_ > sample_count_ / 10);
-    if (needs_captures) ring_.reset();
-    if (!needs_captures && !std::exchange(has_tried_ring_, true))
-      ring_ = SampleRing::create(thread_id_, kSamplePeriod);
+    needs_captures_ |= python.get_installation() ||
+                       (truncated_count_ >= kMinTruncatedCount && truncated_count_ > sample_count_ / 10);
+    if (!std::exchange(has_tried_ring_, true)) ring_ = SampleRing::create(thread_id_, kSamplePeriod);
     if (is_sampled) return {};
     Result<CapturedThread> thread = capture_thread(*address_space, python, thread_id_);
     if (!thread) return forward_error(thread);
@@ -118,7 +119,7 @@ class Sampler {
       time = append_awaited_thread(*address_space, python, thread->stack, time);
     }
     // Each state has its exact time, so a thread that has woken meanwhile is no sample of the blocked one.
-    if (!context && ring_) return {};
+    if (!context && has_whole_samples()) return {};
     add_sample(context ? ThreadState::kBlocked : ThreadState::kRunning, std::move(thread->stack), time);
     return {};
   }
@@ -129,7 +130,7 @@ class Sampler {
       stack.frames.insert(stack.frames.begin(), dormant_frames_.begin(), dormant_frames_.end());
     }
     const std::lock_guard lock(state_->mutex);
-    if (state == ThreadState::kRunning && !ring_) state_->tree.mark_as_sampled_by_wall_time();
+    if (state == ThreadState::kRunning && !has_whole_samples()) state_->tree.mark_as_sampled_by_wall_time();
     state_->tree.add_sample(state, stack, weight);
   }
 
@@ -165,6 +166,12 @@ class Sampler {
 
   void add_ring_sample(SampledStack& sample, AddressSpace& address_space) {
     unwind::Stack stack = unwind::unwind_stack(sample.registers, sample, address_space);
+    if (needs_captures_) {
+      stack.frames.erase(stack.frames.begin(),
+                         stack.frames.end() - std::min(std::ssize(stack.frames), kInnerFrameCount));
+      stack.is_complete = false;
+      return add_sample(ThreadState::kRunningInnerFrames, std::move(stack), kSamplePeriod);
+    }
     ++sample_count_;
     truncated_count_ += sample.has_missed && !stack.is_complete ? 1 : 0;
     add_sample(ThreadState::kRunning, std::move(stack), kSamplePeriod);
@@ -182,6 +189,7 @@ class Sampler {
   TimePoint previous_time_;
   ThreadTimes previous_times_;
   std::unique_ptr<SampleRing> ring_;
+  bool needs_captures_ = false;
   bool has_tried_ring_ = false;
   uint64_t sample_count_ = 0;
   uint64_t truncated_count_ = 0;
