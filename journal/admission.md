@@ -74,6 +74,23 @@ that select that rank then run alone.
 | `--filter count` | `EBUSY` | 6,860 | 265 | 361 |
 | `--where` | `EBUSY` | 4,072 | 500 | 621 |
 
+### On an idle machine
+
+32 AMD EPYC cores, fc02d378 and cb539641 in turn, three runs of 6-11 s each, every answer checked. The later commit also has changes of the daemons. In ms:
+
+| | fc02d378: p50; p99 | cb539641: p50; p99 |
+| --- | --- | --- |
+| 256 clients, 2,000 nodes on 7 cores, `classes` | 197-255; 284-359 | 207-223; 298-314 |
+| The same with `sum` | 3,067-3,329; 4,164-4,876 | 218-253; 300-359 |
+| The same with `where` | `EBUSY` | 282-317; 362-400 |
+| `mixed-load` at 16,000 nodes: the 16 readers; their worst read | 81-87; 124-138; 615-707 | 80-86; 91-102; 517-677 |
+| Its 1,000 other jobs | 20-24; 303-385 | 16-24; 301-408 |
+| One reader, uneven placement: open plus read; the first one | 74-79; 96-99; 111 | 71-74; 86-91; 104-107 |
+
+So the earlier p99 of 0.8-1.2 s with `classes` needed a machine that other work also loaded. The other jobs miss 250 ms. At 3,000 nodes on four cores, all of their tail and the readers'
+worst read lay in the first second (240 and 358 ms, and after it at most 86 and 161). Our explanation is that each open asks every node until the first survey of claims has returned. A survey at the
+end of the launch should remove that; it was not tried.
+
 ## Paced writes
 
 [Pauses](bulk-messages.md#pauses-instead-of-pacing) have replaced this design.

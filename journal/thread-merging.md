@@ -68,6 +68,8 @@ bytes, while 16,000 texts are 1 GB of private memory.
 
 **Wrong guess.** That digests would dominate, as they do with 32 stacks of 4 KB. Most threads equal their predecessor.
 
+With 9,437,184 stacks (131,072 ranks, but on 2,048 nodes) the front end peaked at 24 MiB, and took 22 ms of CPU time a read on a loaded machine. A relay took 1.9 ms, against 0.9 for the main threads.
+
 ### A content as a list of stacks
 
 [The patch](alternatives/thread-lists.patch) lets a simulated process pass its threads as views of the workload's table, and digests each.
