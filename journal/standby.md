@@ -67,11 +67,12 @@ A cut of only the primary's input took 4.9 s, because its heartbeats still reach
 | --- | --- | --- |
 | The front end is killed. | 144, worst of five 154 | 677, worst of three 973 |
 | It is stopped. | 2,389, worst 2,403 | 2,862, worst 2,927 |
-| Its host is lost. | 1,526-1,629 | 1,942 |
-| It is killed with its supervisor. | 1,701-1,865 | 1,831 |
-| Both are stopped. | 2,498-2,592; 4,142 with a first limit of 4 s | 2,687 |
+| Its host is lost. | 1,526-1,629 | 1,618-1,942 |
+| It is killed with its supervisor. | 1,701-1,865 | 1,831-1,998 |
+| Both are stopped. | 2,498-2,592; 4,142 with a first limit of 4 s | 2,616-2,869 |
 
 Open plus read at 2,000 nodes, p50 of three alternating rounds: 38.3-40.0 without a standby, 40.0-40.7 with one, and 42.1-46.3 forwarded. At 16,000
 nodes the noise hid any difference: 79-116, 84-105 and 100-107.
 
-A first run at 16,000 nodes, in which healthy reads took 300 ms, ended at its second or third takeover with an error whose text was lost.
+A first run at 16,000 nodes, in which healthy reads took 300 ms, ended at its second or third takeover with an error whose text was lost. The 12
+takeovers of two later runs, which the table has, all gave complete reads.
