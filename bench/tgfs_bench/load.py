@@ -46,7 +46,7 @@ def sample_paths(count: int, draw_path: Callable[[], Path], check_result: Callab
 
 
 def generate_jobs(node_count: int, ranks_per_node: int) -> Json:
-    """Return equal jobs on JOB_NODE_COUNT nodes each. With only that many nodes, there is one of each kind."""
+    """Return equal jobs on JOB_NODE_COUNT nodes each. That many nodes get one of each kind."""
     job = generate_workload(JOB_NODE_COUNT, ranks_per_node)["jobs"][0] | {"nodes": f"0-{JOB_NODE_COUNT - 1}"}
     copy_count = JOB_COUNT if node_count > JOB_NODE_COUNT else 1
     copies = [

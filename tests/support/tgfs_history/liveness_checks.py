@@ -31,7 +31,7 @@ def _find_opens(history: History) -> dict[str, Event]:
 def _iterate_absences(
     history: History, event: Event, opens: dict[str, Event]
 ) -> Iterator[tuple[list[Event], str, str]]:
-    """For each absence that no stall explains, yield the calls that can have lost the node, it, and the cause."""
+    """Yield the calls that can have lost a node, the node and the cause, unless a stall explains it."""
     missing_nodes = set(expand_names(event.report["missing_nodes"]))
     unexplained_nodes = set(missing_nodes)
     for error in event.report["errors"]:
