@@ -4,12 +4,14 @@ import contextlib
 import json
 import os
 import signal
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import tgfs
 from tgfs_testing import Session, generate_workload, wait_until
+from tgfs_testing.exports import NodeDirectories
 from tgfs_testing.standby import (
     find_front_end_processes,
     get_counter,
@@ -129,6 +131,34 @@ def test_forwarded_clients_get_large_results_and_outlast_a_replacement(start_clu
     assert file.read_bytes() == expected
     os.kill(cluster.get_daemons("front_end")[0].pid, signal.SIGKILL)
     assert file.read_bytes() == expected
+
+
+def test_commands_on_the_host_of_the_standby_carry_on(start_cluster, create_session, tmp_path):
+    directories = NodeDirectories(tmp_path, 4)
+    directories.write_files("log", "before\n")
+    cluster = start_cluster(generate_workload(4, 4), "--export", f"data={directories.template}", mount=False)
+    standby = create_session()
+    start_standby(standby, cluster, mount=False)
+    cluster.run("write", "jobs/sim/@0/ctl", "stop")
+    with contextlib.ExitStack() as stack:
+        for name, *arguments in (["tail", "-f", "--interval", "20ms", "data/log"], ["events", "sim"]):
+            output = stack.enter_context((tmp_path / name).open("w"))
+            process = subprocess.Popen(
+                [standby.program, name, *arguments], env=standby.environment, stdout=output
+            )
+            stack.enter_context(process)
+            stack.callback(process.kill)
+        wait_until(
+            lambda: all((tmp_path / name).read_text() for name in ("tail", "events")), "the first lines"
+        )
+        signal_processes(find_front_end_processes(cluster), signal.SIGKILL)
+        with (directories.paths[0] / "log").open("a") as log:
+            log.write("after\n")
+        wait_until(lambda: "after" in (tmp_path / "tail").read_text(), "the line after the takeover")
+        standby.run("write", "jobs/sim/@0/ctl", "resume")
+        wait_until(lambda: "continued" in (tmp_path / "events").read_text(), "the event after the takeover")
+    assert [line.split()[-1] for line in (tmp_path / "tail").read_text().splitlines()] == ["before", "after"]
+    assert (tmp_path / "events").read_text() == "0: stopped\n0: continued\n"
 
 
 def test_down_on_the_primary_ends_the_standby(cluster, standby):

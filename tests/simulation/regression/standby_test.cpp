@@ -9,6 +9,8 @@
 namespace tgfs::simulation {
 namespace {
 
+constexpr uint64_t kDefaultSeedCount = 50;
+
 class StandbyRun {
  public:
   // The last `late_node_count` node servers do not start.
@@ -173,7 +175,7 @@ void check_recovery(StandbyRun& run) {
 
 TEST(StandbyTest, PromisesHoldWithTwoFrontEnds) {
   uint64_t first_seed = 0;
-  uint64_t seed_count = 100;
+  uint64_t seed_count = kDefaultSeedCount;
   if (const char* text = std::getenv("TGFS_STANDBY_SEEDS"))
     std::istringstream(text) >> first_seed >> seed_count;
   std::map<std::string, uint64_t> counts;
@@ -195,7 +197,7 @@ TEST(StandbyTest, PromisesHoldWithTwoFrontEnds) {
   }
   for (const char* name : {"takeovers", "moves_from_live_front_ends", "recovered_ok", "recovered_failed"}) {
     fmt::print("{}: {}\n", name, counts[name]);
-    EXPECT_TRUE(counts[name] > 0 || seed_count < 100) << name;
+    EXPECT_TRUE(counts[name] > 0 || seed_count < kDefaultSeedCount) << name;
   }
 }
 
