@@ -50,6 +50,19 @@ def test_name_set_behaves_as_a_set():
         len(NameSet("cn[1-"))
 
 
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [("", []), ("0,2-4,9", [0, 2, 3, 4, 9]), ("9,2-4,3,0", [0, 2, 3, 4, 9]), ("1-9/4", [1, 5, 9])],
+)
+def test_set_of_ranks_has_each_rank_once_and_in_order(text, expected):
+    ranks = NameSet(text)
+    assert (list(ranks), len(ranks)) == (expected, len(expected))
+    assert [rank for rank in range(-2, 12) if rank in ranks] == expected
+    assert [rank for rank in range(12) if str(rank) in ranks] == expected
+    assert not any(name in ranks for name in (None, "02", 2.5, 2**70))
+    assert hash(ranks) == hash(frozenset(expected))
+
+
 def test_group_survives_a_relay_crash(cluster, client):
     with client.open("jobs/sim/@all/stack") as stacks, client.open("jobs/sim/@all/ctl", os.O_RDWR) as control:
         check_stacks(stacks.read(), cluster.model)
