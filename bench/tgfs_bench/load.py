@@ -163,7 +163,8 @@ def measure_mixed_load(client: TimedClient, arguments: argparse.Namespace) -> Js
     """16 readers of one job beside 1,000 jobs that are read every 10 s, for as long as `clients` runs."""
     cluster = client.cluster
     job_paths = [
-        cluster.mount / cluster.get_job_path("stack", job=f"{JOB_KINDS[0]}{index}") for index in range(JOB_COUNT)
+        cluster.mount / cluster.get_job_path("stack", job=f"{JOB_KINDS[0]}{index}")
+        for index in range(JOB_COUNT)
     ]
     end_time = time.monotonic() + arguments.samples / 10
     tasks = [([cluster.mount / client.path], 0.0, end_time)] * READER_COUNT

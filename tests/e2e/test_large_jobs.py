@@ -28,6 +28,10 @@ def test_every_interface_returns_the_same_sets(large_cluster):
     assert large_cluster.run_json("read", path)["result"] == report["result"]
     with tgfs.Session(large_cluster.session_directory) as session:
         assert json.loads(session.read_bytes(path))["result"] == report["result"]
+        classes = session.read("jobs/sim/@all/stack", timeout="60s").classes
+    assert [(str(entry.members), len(entry.members), entry.text) for entry in classes] == [
+        (entry["members"], entry["count"], entry["content"]) for entry in report["result"]
+    ]
     with open(large_cluster.mount / path, "rb", buffering=0) as file:
         text = file.read()
         for offset in range(len(text) - 1, 0, -10007):
