@@ -160,3 +160,22 @@ behind a `tc` rate limit. With 1% and 5% loss, reads took 228 / 463 and 340 / 62
 **160,000 nodes.** Without a fault, reads took 0.6-2.8 s, and those of 0.4.0 0.5-2.2 s, against 0.37 s on an earlier cluster. So this run can't decide a target of H + 250 ms. The read during the loss of
 a top relay's machine took 2.6 s, and of three machines 2.1 s; with `stragglers=skip`, 1.7 to 3.1 s. A read during the machines' return took 2.9-4.9 s, because it awaits the nodes that are up again while
 their links are rebuilt.
+
+## The targets at 16,000 nodes
+
+p50 / p99 in ms. The first run had 32 idle cores and the first version of the SYN probes, with 300 reads for packet loss and 150 for lost hosts. The second had the final code, a loaded machine and 90 reads, so its p99 is the
+worst. No read lacked a healthy rank, also with `stragglers=skip` at 5% loss.
+
+| condition | first run | second run |
+| --- | --- | --- |
+| None | 83 / 100 | 74 / 106 |
+| 0.1%, 1% and 5% loss | 86 / 99, 93 / 108, 124 / 248 | 1%: 82 / 116 |
+| 5% loss, early | 122 / 182 | 104 / 311 |
+| A top relay's host: the worst first read, and the later p99 | 1,254 and 96; early 241 and 186 | |
+| 10% of the hosts, likewise | 4,756 (the flapping above) and 101; early 295 and 151 | 1,079 and 94 |
+| All faults, early | 114 / 765; worst 1,161 | 181 / 966 |
+
+Early reads stay above 1.2 H for the second until the lost nodes are `suspect`, since each awaits its stragglers' report. The median with all faults has probably risen because the links to lost hosts use up the probes'
+budget. The next step is to keep the reserve from links that have had no answer for 200 ms.
+
+One of 92 histories with `stragglers=skip` skipped two healthy nodes below a relay that was partly cut off. It ran with the flapping probes, and its cause was not found.

@@ -70,3 +70,6 @@ expiry and incarnations of promises are gone.
 
 A first draft let a node compare its claims with those that it had last reported, which makes the request empty. It was wrong on paper: a survey
 that overlaps the check updates that reference, and the front end may not have its reply.
+
+At 16,000 nodes on a loaded machine, the median open plus read of a job of 64 ranks took 1.2 ms with a unique name, against 0.73 in its own session. At 2,000 nodes the ratio was 1.5 in one run and 2.4 in
+another, and each level of relays costs about 0.2 ms. With the check it took 108 ms, more than the 74 of reading a job on all nodes. We suspect that its code is cold, since `hot_functions.ld` lacks it.
