@@ -28,3 +28,7 @@ The front end's CPU time in ms, on a loaded machine, one run each.
 | An open of 32,000 shuffled nodes in the simulator | 15.1-15.3 | 18.7 | 1.8 |
 | The same with its read, checkpoint and text; 10.0-11.5 in block placement | 26.4-28.5 | 28.1 | 13.3-14.1 |
 | Only the table, checkpoint and folded names of 160,000 shuffled nodes (median of 40) | 90 | | 4.9 |
+| An open of 160,000 shuffled nodes in the simulator | | 64 | 6.6 |
+| The same with its read, checkpoint and text | | 103 | 34-38 |
+
+The first open of such a job thus still blocks the event loop for 60-70 ms. Its cost is spread over the names' runs of 88 bytes each, three sorts and new pages; a table of plain rank numbers would be the next step.

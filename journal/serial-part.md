@@ -135,6 +135,9 @@ Both now translate 32 labels with a few AVX2 shuffles, and relays pack eight at 
 | The front end's collection of 512,000 | 851, 832, 994 | 756, 535, 545 |
 | Its rendering, which is unchanged | 2,213, 2,362, 2,587 | 2,851, 2,592, 2,253 |
 
+With real daemons (250 nodes of 20,480 ranks, four loaded cores, medians of 11 in three alternating runs), the front end's CPU time for an open and a read through the mount went from 53, 56 and 53 ms to 44, 50 and 51.
+The time from the open's return to the last byte did not change: 66-68 and 63-69 ms, of which the client's own CPU time is 40, and the mount's 9-12 and 10-13.
+
 The sort is two dependent stores a member, and runs on eight cores. A compress instruction for each label would take as long at 40 labels.
 
 Python's `NameSet` built a `dict` of all ranks for `len`, `in` or an iteration. It now keeps the library's array, and long sets bypass `json.loads`. The client's CPU time in ms for
