@@ -70,8 +70,9 @@ Each row is one run of 10 s for each program, with 4 ranks on 3 cores that a sec
 | The same | Open MPI, without samples of the kernel | 8 | 1 |
 | With the bound and the working thread | MPICH, root | 11 | 0 |
 | The same | Open MPI, without samples of the kernel | 9 | 0 |
+| The final code | MPICH, root; Open MPI, without samples of the kernel | 9; 9 | 0; 0 |
 
-The last two misses were 30% more work, and a burst in every tenth step. In a PyTorch DDP job of 3 ranks, it named a slow loader and a larger batch, and nobody in two balanced runs.
+The misses of the last two rows were 30% more work, a burst in every tenth step, and twice the work in a second thread or beside a manager. In a PyTorch DDP job of 3 ranks, it named a slow loader and a larger batch, and nobody in two balanced runs.
 A read of 32,000 simulated profiles on 3 loaded cores took 354-479 ms with the thresholds and 308-548 ms now, in three alternating series of three. The run at 512,000 ranks and the slowdown
 of LAMMPS were not repeated.
 
