@@ -33,13 +33,14 @@ and four interrupting workers (3.3-3.9, with 35% more CPU time).
   one tracer was rejected: only an exit detaches a sleeping bystander, and every rank with loader processes has those.
 - **A late resume.** A resumed rank took the core of the worker or the event loop for 3.7 ms. Ranks now stay stopped until 0.2 ms after the
   node's last capture, and at most 1 ms after their tracer's. That is the last column. Without perf events it gained nothing: there the benchmark
-  also refuses short time slices, and the mount process waited for a tick.
+  also refuses short time slices, and the mount process waited for a tick. And it diverted a handled signal in 27% of `bench/disturbance.py`'s reads
+  instead of 8%. So only a stop by the timer has the delay, at that price for a Python rank's `stack`.
 - **The timer that stops a thread** is kept too, and has a ring of one page, since it needs no stack.
 - **The 16 observations of a signal mask** before the first stop share one timer, which fires up to 128 times. Each had its own, and that is the
   probable cause of the slow first read above, which predates this change. With two ranks the first read took 8-13 ms before and after.
   Arming a one-shot timer again at once would race with its deferred disabling.
 
-With two ranks on loaded cores, the first three together took Python from 1.9-2.0 ms (fc02d378) to 1.6, and C without perf events from 3.0-6.2 to 1.4-2.6.
+With two ranks on loaded cores, the first three together took Python from 1.9-2.0 ms (fc02d378) to 1.6, and C without perf events, still with the delay, from 3.0-6.2 to 1.4-2.6.
 
 ## A kept event without its ring
 

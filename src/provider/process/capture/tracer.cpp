@@ -514,10 +514,12 @@ class TraceRound final : public TracerJob, public std::enable_shared_from_this<T
   bool is_terminating_ = false;
 };
 
-ThreadStop::ThreadStop(StopRequest request) : tracee_(TraceRound::add_request(std::move(request), round_)) {}
+ThreadStop::ThreadStop(StopRequest request)
+    : has_timer_(request.timer != nullptr), tracee_(TraceRound::add_request(std::move(request), round_)) {}
 
 ThreadStop::~ThreadStop() {
-  if (tracee_.state == State::kStopped && !tracee_.is_released)
+  // After an interrupt, the delay would gain nothing and divert more signals (journal/spare-tracers.md).
+  if (has_timer_ && tracee_.state == State::kStopped && !tracee_.is_released)
     round_->capture_time = last_capture_time = Clock::now();
   tracee_.is_released = true;
   if (tracee_.state == State::kWaiting || !round_->has_held_thread()) round_->releases.add_event();

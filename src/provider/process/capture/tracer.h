@@ -62,6 +62,7 @@ class ThreadStop {
   void release();
 
  private:
+  const bool has_timer_;
   std::shared_ptr<TraceRound> round_;
   Tracee& tracee_;
 };
