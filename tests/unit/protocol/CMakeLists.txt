@@ -1,7 +1,7 @@
 tgfs_add_subdirectories(.)
 
 set(protocol_libraries overlay node_server front_end standby roles)
-set(other_libraries filter entry selectors sets common)
+set(other_libraries filter entry evidence selectors sets common)
 list(TRANSFORM protocol_libraries REPLACE ".+" "$<TARGET_FILE:tgfs_\\0>")
 list(TRANSFORM other_libraries REPLACE ".+" "$<TARGET_FILE:tgfs_\\0>")
 add_test(NAME protocol_makes_no_system_calls

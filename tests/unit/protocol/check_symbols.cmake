@@ -16,7 +16,7 @@ set(allowed_patterns
     "^(_GLOBAL_OFFSET_TABLE_|_Unwind_|__(cxa|gxx|cpu|aarch64|asan|tsan|ubsan|gcov|stack_chk)_|__dso_handle)"
     "^(__u?(div|mod|divmod)ti[34]|__popcountdi2|__[a-z]+tf[a-z0-9]*|__errno_location|__libc_single_threaded)$"
     "^(__)?(mem(chr|cmp|cpy|move|set)|str(cmp|ncasecmp|len|to[a-z]+|verscmp|error[a-z_]*)|snprintf)(_chk)?$"
-    "^(sqrtl?|fnmatch|sigabbrev_np|__libc_current_sigrt(min|max)|ceil|l?l?round|localeconv|abort|pthread_mutex_(un)?lock)$")
+    "^(sqrtl?|erfc|log1p|pow|fnmatch|sigabbrev_np|__libc_current_sigrt(min|max)|ceil|l?l?round|localeconv|abort|pthread_mutex_(un)?lock)$")
 set(forbidden_pattern "clock::now|std::(thread|this_thread|filesystem|random_device|condition_variable)|fstream|filebuf|std::c(out|err|log|in)$")
 foreach(symbol IN LISTS symbols)
   set(is_allowed FALSE)
