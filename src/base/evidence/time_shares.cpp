@@ -2,22 +2,11 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <charconv>
 
 #include "base/common/parsing.h"
-#include "base/evidence/calls.h"
 
 namespace tgfs::evidence {
-
-TimeUse classify_time_use(std::span<const std::string> frames) {
-  if (const std::optional<Call> call = find_waiting_call(frames))
-    return call->awaits_device ? TimeUse::kWork : TimeUse::kCommunication;
-  const bool is_sleep = std::ranges::any_of(frames, [](const std::string& frame) {
-    return frame.find("nanosleep") != std::string::npos || frame.find("sched_yield") != std::string::npos;
-  });
-  return is_sleep ? TimeUse::kSleep : TimeUse::kWork;
-}
 
 std::string format_time_shares(const TimeShares& shares) {
   std::string line(kTimeSharesPrefix);
