@@ -2,7 +2,7 @@
 
 ## Problem
 
-A row of `docs/known-issues.md` may stay only if no design can remove it. Eleven rows concerned real processes.
+A row of `docs/known-issues.md` may stay only if no design can remove it. This entry covers ten rows about real processes.
 
 ## Fixed
 
