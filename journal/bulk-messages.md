@@ -56,3 +56,12 @@ One or two reads during each copy remain slow. The probable cause is its first a
 
 Chunks now leave four at a time with `MSG_MORE`, and are copied twice less. At 512 nodes, a copy without readers took 0.84-0.89 s, against 1.07 before (unpaced)
 and 0.73-0.85 for 0.4.0. Bursts of 2, 8 and 16 chunks were no faster.
+
+On 12 cores of an idle EPYC with 2,000 nodes, three alternating launches. A read alone has a p99 of 22-25 ms, so **the target of twice that is missed**, by as much as with pacing.
+
+| | copy alone, s | copy beside reads, s | read p50, ms | read p99, ms |
+| --- | --- | --- | --- | --- |
+| 0.4.0 (20-23 reads) | 1.5-2.1 | 1.7-2.2 | 105-121 | 733-850 |
+| Pauses (231-255 reads) | 1.5-1.9 | 2.8-4.2 | 48-51 | 182-231 |
+
+The next step is to let those two requests, and the nodes' file writes, yield to a read as well.
