@@ -178,4 +178,6 @@ worst. No read lacked a healthy rank, also with `stragglers=skip` at 5% loss.
 Early reads stay above 1.2 H for the second until the lost nodes are `suspect`, since each awaits its stragglers' report. The median with all faults has probably risen because the links to lost hosts use up the probes'
 budget. The next step is to keep the reserve from links that have had no answer for 200 ms.
 
-One of 92 histories with `stragglers=skip` skipped two healthy nodes below a relay that was partly cut off. It ran with the flapping probes, and its cause was not found.
+Two of about 185 histories with `stragglers=skip`, both of `real_processes`, skipped healthy nodes below a relay that was partly cut off. We infer that the relay reported them as late
+before it found them silent. The front end confirms only silence, and an earlier fault report can have given such a node 2 s of lateness. An unacknowledged probe now starts no lateness. The failure is
+too rare for the runs since then to prove that cause.

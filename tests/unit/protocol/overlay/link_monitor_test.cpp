@@ -134,5 +134,16 @@ TEST(LinkMonitorTest, DaemonIsNotLateWhileAllAreAsSlow) {
   EXPECT_EQ(monitor.record_message(2s), 1s);
 }
 
+TEST(LinkMonitorTest, UnacknowledgedProbeIsNoLatenessWhileAQueueMayHoldIt) {
+  LinkMonitor monitor;
+  monitor.record_message({});
+  monitor.record_probe({});
+  for (Duration now = kTick; now <= 500ms; now += kTick) {
+    monitor.record_evidence(now, {.host_silence = now, .queue_delay = 250ms}, Timing{});
+    EXPECT_FALSE(monitor.is_late());
+  }
+  EXPECT_TRUE(monitor.is_silent());
+}
+
 }  // namespace
 }  // namespace tgfs
