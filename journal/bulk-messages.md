@@ -57,7 +57,8 @@ One or two reads during each copy remain slow. The probable cause is its first a
 Chunks now leave four at a time with `MSG_MORE`, and are copied twice less. At 512 nodes, a copy without readers took 0.84-0.89 s, against 1.07 before (unpaced)
 and 0.73-0.85 for 0.4.0. Bursts of 2, 8 and 16 chunks were no faster.
 
-On 12 cores of an idle EPYC with 2,000 nodes, three alternating launches. A read alone has a p99 of 22-25 ms, so **the target of twice that is missed**, by as much as with pacing.
+On 12 cores of an idle EPYC with 2,000 nodes, three alternating launches. A read alone has a p99 of 22-25 ms, so **the target of twice that is missed**.
+Pacing had given 123-354 ms on a machine whose reads alone took 34-62, and in the table above its tail is shorter. Pauses trade that for copies that are 2.5 to 4 times faster.
 
 | | copy alone, s | copy beside reads, s | read p50, ms | read p99, ms |
 | --- | --- | --- | --- | --- |
