@@ -39,6 +39,25 @@ A pipeline or an editor in place that removes the headers of the result and of i
 
 The mount refuses a change unless every member passes the check, because its callers read no report. Failures between the check and the change give `EIO`.
 
+## A source by its local path
+
+`install /shared/conf GROUP/conf` deleted `/shared/conf`: the device numbers differ, so the program sees no "same file", unlinks the destination, and then
+cannot open its source. `mv` does the same after the kernel's `EXDEV`. For that name, the mount gets the requests of `rm`: lookups and an `unlink`.
+It can know only whether a local path may exist: the member has the mount's boot ID, or is on a file system that hosts may share.
+
+| option | verdict |
+| --- | --- |
+| Refuse `unlink` there | Even the name stays. But `rm`, `tar x` and `install` onto an existing file then fail for every group with the login node, on every shared file system, and in every session on one host. |
+| Delay the `unlink` | `mv` then succeeds, and removes its source, which is the new file. |
+| Keep a descriptor | It ends with the session, and NFS gives the file a name that fails the next `rmdir`. |
+| Move the file into a store, or else refuse (chosen) | The content stays for at least 24 hours. The name is gone, and the program's own error cannot say where to. |
+
+A move must stay on one file system, so the store is in `/tmp` where possible, and otherwise in the export's root. A file above 64 MiB is refused instead,
+because it is probably removed for its space. Directories by date need no timer, and one scan a day. So the last two days' files stay until the next such removal, or until
+the user deletes them. A removal from another host's own disk, and one by `tgfs rm` or a library, keeps nothing.
+
+Not covered: a member whose own disk the mount's host reaches over NFS, and an export that spans file systems, where the removal is refused unless `/tmp` or the root is on the file's.
+
 ## Wrong guesses
 
 - `fchmod` seemed to be a change of a name. But `tar` and `copy_file` make a file read-only before its commit, and the node opened it again for that.

@@ -1,6 +1,6 @@
 #include "base/common/file_version.h"
 
-#include "base/common/file_descriptor.h"
+#include "base/common/host_id.h"
 
 namespace tgfs {
 namespace {
@@ -16,9 +16,7 @@ bool has_unknown_size(const FileVersion& version) { return (version.device_id & 
 bool is_shared_file(const FileVersion& version) { return (version.device_id & kSharedBit) != 0; }
 
 FileVersion make_file_version(const struct stat& status, bool is_size_unknown, bool is_shared) {
-  static const uint64_t host_id =
-      std::hash<std::string>()(read_file("/proc/sys/kernel/random/boot_id").value_or(""));
-  const uint64_t device_id = ((host_id ^ status.st_dev) & ~(kUnknownSizeBit | kSharedBit)) |
+  const uint64_t device_id = ((get_host_id() ^ status.st_dev) & ~(kUnknownSizeBit | kSharedBit)) |
                              (is_shared ? kSharedBit : 0) | (is_size_unknown ? kUnknownSizeBit : 0);
   return {.device_id = device_id,
           .inode_number = status.st_ino,

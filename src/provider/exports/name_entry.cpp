@@ -5,6 +5,7 @@
 #include "base/common/name_change.h"
 #include "provider/entry/basic_entries.h"
 #include "provider/exports/exported_entries.h"
+#include "provider/exports/removed_files.h"
 #include "provider/exports/staged_file.h"
 #include "provider/exports/writable_inode.h"
 
@@ -174,10 +175,12 @@ class NameOperation {
       return make_error(EISDIR, "'{}' is a directory", lookup_.name);
     if (needs_directory && !is_directory) return make_error(ENOTDIR, "'{}' is not a directory", lookup_.name);
     const LocationPointer directory = location_->parent;
-    if (is_check())
-      return check_writable(*directory).and_then([&] {
-        return needs_directory ? check_empty(*location_) : Status();
-      });
+    const bool is_kept = change_.is_on_mount && must_keep_file(*location_, change_.mount_host_id);
+    if (is_check() || is_kept) {
+      if (Status status = check_writable(*directory); !status) return status;
+      if (Status status = is_kept ? check_kept_size(*location_) : Status(); !status) return status;
+    }
+    if (is_check()) return needs_directory ? check_empty(*location_) : Status();
     // NFS would give a pinned file a temporary name instead.
     location_.reset();
     opened_inode_.reset();
@@ -186,8 +189,10 @@ class NameOperation {
       const Status status = remove_tree(descriptor, lookup_.name.c_str(), 0, has_effect);
       return has_effect ? mark_unknown(status) : status;
     }
-    const Status status = check_call(
-        unlinkat(descriptor, lookup_.name.c_str(), needs_directory ? AT_REMOVEDIR : 0), lookup_.name);
+    const int flags = needs_directory ? AT_REMOVEDIR : 0;
+    const Status status = is_kept
+                              ? keep_file(*directory, lookup_.name)
+                              : check_call(unlinkat(descriptor, lookup_.name.c_str(), flags), lookup_.name);
     return !status && status.error().code == ENOENT ? report_no_work(status) : status;
   }
 

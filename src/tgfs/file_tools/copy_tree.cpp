@@ -28,7 +28,9 @@ struct TreePlan {
 
 // Reads the whole tree first, so that one that cannot be copied changes nothing.
 Status add_entry(TreePlan& plan, const fs::path& path, const std::string& relative_path, size_t depth) {
-  TreeEntry entry{{path}, relative_path};
+  TreeEntry entry;
+  entry.file.path = path;
+  entry.relative_path = relative_path;
   const struct stat& status = entry.file.status;
   if ((depth == 0 ? stat : lstat)(path.c_str(), &entry.file.status) != 0)
     return make_system_error(path.native());
