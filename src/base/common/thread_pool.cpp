@@ -77,7 +77,8 @@ class ThreadPool::SharedState : public std::enable_shared_from_this<SharedState>
     if (!is_below_limit) return false;
     try {
       if (!has_free_address_space(0)) throw std::system_error(ENOMEM, std::generic_category());
-      std::thread(&SharedState::run_worker, shared_from_this()).detach();
+      // LeakSanitizer reports an allocation that a starting thread has not finished when the process exits.
+      std::thread(&SharedState::run_worker, shared_from_this(), std::make_shared<EventCount>()).detach();
     } catch (const std::system_error&) {
       const std::lock_guard failure_lock(mutex_);
       --idle_thread_count_;
@@ -94,9 +95,8 @@ class ThreadPool::SharedState : public std::enable_shared_from_this<SharedState>
     return *std::next(start_times_.begin(), index) + limits_.stall_interval;
   }
 
-  void run_worker() {
+  void run_worker(const std::shared_ptr<EventCount>& wakeups) {
     std::unique_lock lock(mutex_);
-    const auto wakeups = std::make_shared<EventCount>();
     for (TimePoint idle_time = Clock::now(); !is_retired && !is_closed_;) {
       const TimePoint time = jobs_.empty() ? idle_time + limits_.idle_timeout : get_admission_time();
       if (time > Clock::now()) {

@@ -9,7 +9,7 @@
 namespace tgfs::simulation {
 namespace {
 
-constexpr uint64_t kDefaultSeedCount = 50;
+constexpr uint64_t kDefaultSeedCount = 100;
 
 class StandbyRun {
  public:

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from tgfs_history.events import SUPERVISED_ROLE, Event, Fault, History, Violation
 
 DEADLINE_TOLERANCE_S = 0.25  # A client waits this long after a call's deadline.
+MAX_STALL_ERROR_COUNT = 3
 MIN_MEDIAN_CALL_COUNT = 8
 MAX_MEDIAN_EXCESS_S = 0.1
 
@@ -94,9 +95,13 @@ def _is_stall_error(event: Event, history: History) -> bool:
     return stall_s >= DEADLINE_TOLERANCE_S / 2
 
 
-def check_errors(history: History) -> Iterator[Violation]:
-    """Only a front end that hangs, is not scheduled, or has crashed without a supervisor gives no result."""
+def check_errors(history: History, tolerance_s: float) -> Iterator[Violation]:
+    """Only a front end that hangs, or has crashed without a supervisor, gives no result.
+
+    If `tolerance_s` allows it, a few calls may time out during a measured stall.
+    """
     connection_times: dict[int, float] = {}
+    excuse_count = MAX_STALL_ERROR_COUNT if tolerance_s > DEADLINE_TOLERANCE_S else 0
     for event in history.events:
         if event.kind == "connect":
             connection_times[event.client] = event.start
@@ -104,5 +109,7 @@ def check_errors(history: History) -> Iterator[Violation]:
             continue
         if _compute_overlap(history.faults, "kill", connection_times[event.client], event.end):
             continue
-        if not _is_stall_error(event, history):
+        if excuse_count > 0 and _is_stall_error(event, history):
+            excuse_count -= 1
+        else:
             yield Violation("promise 5", f"{event}: failed with {event.error}: {event.message}")

@@ -30,7 +30,7 @@ def check_history(history: History, tolerance_s: float = 0, expect_complete: boo
     violations = [violation for event in events if event.report for violation in check_result(event, masks)]
     violations += check_memberships(events, masks)
     violations += check_deadlines(history, tolerance_s)
-    violations += check_errors(history)
+    violations += check_errors(history, tolerance_s)
     violations += check_probes(history, masks)
     violations += (
         check_signal_counts(history) if history.signal_counts else MarkChecker(events, masks).check_marks()

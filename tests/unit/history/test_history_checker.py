@@ -245,6 +245,7 @@ def test_only_a_measured_stall_excuses_a_timeout(history, role, offset_s, durati
     assert check_history(history, tolerance_s=2) != []
     history.stalls = [Stall(role, 0, read.start + offset_s, read.start + offset_s + 0.4, duration_s)]
     assert (check_history(history, tolerance_s=2) == []) == is_explained
+    history.expect_violation("promise 5", "ETIMEDOUT")  # Without a tolerance.
     other_read = history.read_sum("b", 28)
     other_read.start, other_read.end = read.start + 5.1, read.start + 5.15
     assert ["ETIMEDOUT" in violation.message for violation in check_history(history, tolerance_s=2)] == [True]
