@@ -26,8 +26,11 @@ def enter_namespaces() -> None:
         os.execvpe("unshare", [*unshare, *init, *sys.orig_argv], os.environ | {NAMESPACE_VARIABLE: "1"})
 
 
-def assign_daemons(node_count: int, host_count: int, fan_out: int) -> dict[int, list[str]]:
-    """Give each host from 1 on an equal share of each level of the tree. Host 1 has a top-level relay."""
+def assign_daemons(node_count: int, host_count: int, fan_out: int, level_shift: int) -> dict[int, list[str]]:
+    """Give each host from 1 on an equal share of each level of the tree. Host 1 has a top-level relay.
+
+    Each level starts `level_shift` hosts after the one above it.
+    """
     level_sizes = [node_count]
     while level_sizes[0] > fan_out:
         level_sizes.insert(0, -(-level_sizes[0] // fan_out))
@@ -35,7 +38,8 @@ def assign_daemons(node_count: int, host_count: int, fan_out: int) -> dict[int, 
     for level, size in enumerate(level_sizes):
         prefix, base = ("sim", 0) if level == len(level_sizes) - 1 else ("relay", sum(level_sizes[:level]))
         for index in range(size):
-            names_by_host[1 + index * host_count // size].append(f"{prefix}{base + index}")
+            host = 1 + (index * host_count // size + level * level_shift) % host_count
+            names_by_host[host].append(f"{prefix}{base + index}")
     return names_by_host
 
 
@@ -46,10 +50,12 @@ def run_ip_commands(commands: Iterable[str], *prefix: str) -> None:
 class BridgedHosts:
     """Host 0 has the front end. Needs `enter_namespaces`."""
 
-    def __init__(self, cluster: SimulatedCluster, host_count: int, fan_out: int = FAN_OUT) -> None:
+    def __init__(
+        self, cluster: SimulatedCluster, host_count: int, fan_out: int = FAN_OUT, level_shift: int = 0
+    ) -> None:
         self.cluster = cluster
         self.fan_out = fan_out
-        self.names_by_host = assign_daemons(cluster.workload["node_count"], host_count, fan_out)
+        self.names_by_host = assign_daemons(cluster.workload["node_count"], host_count, fan_out, level_shift)
         run_ip_commands(["link set lo up", "link add br0 type bridge", "link set br0 up"])
         self._namespace_pids: list[int] = []
         for host in range(host_count + 1):
@@ -110,6 +116,17 @@ class BridgedHosts:
             )
             self._run_command(host, "tc", "qdisc", "add", "dev", "eth0", "root", *shaper)
 
+    @contextlib.contextmanager
+    def limit_packet_rate(self, packets_per_second: int) -> Iterator[None]:
+        """Queue what each host sends to others. Each packet counts as 2,048 bytes, whatever its size."""
+        shaper = f"tbf mpu 2048 rate {packets_per_second * 2048}bps burst 16kb limit 64mb".split()
+        hosts = range(len(self._namespace_pids))
+        for host in hosts:
+            self._run_command(host, "tc", "qdisc", "add", "dev", "eth0", "root", *shaper)
+        yield
+        for host in hosts:
+            self._run_command(host, "tc", "qdisc", "delete", "dev", "eth0", "root")
+
     def count_sent_bytes(self) -> list[int]:
         """Return what each host has sent to others, with headers."""
         tables = [Path(f"/proc/{pid}/net/dev").read_text() for pid in self._namespace_pids]
@@ -137,7 +154,7 @@ class BridgedHosts:
         run_ip_commands(f"link set veth{host} master br0" for host in hosts)
 
     def count_sent_packets(self) -> Counter[str]:
-        """Return the totals of `tcp_segments` and `datagrams` over all hosts."""
+        """Return the totals of `tcp_segments`, `connections` and `datagrams` over all hosts."""
         counts: Counter[str] = Counter()
         for pid in self._namespace_pids:
             rows = [line.split() for line in Path(f"/proc/{pid}/net/snmp").read_text().splitlines()]
@@ -146,5 +163,6 @@ class BridgedHosts:
                 for names, values in zip(rows[::2], rows[1::2], strict=True)
             }
             counts["tcp_segments"] += int(tables["Tcp:"]["OutSegs"]) + int(tables["Tcp:"]["RetransSegs"])
+            counts["connections"] += int(tables["Tcp:"]["ActiveOpens"])
             counts["datagrams"] += int(tables["Udp:"]["OutDatagrams"])
         return counts

@@ -18,6 +18,8 @@ from tgfs_testing.ranges import expand_ranges
 
 # The percentages are defaults.
 FAULTS = {"none": 0, "loss": 1, "blocked_udp": 0, "top_relay_host": 0, "lost_hosts": 10, "hung_nodes": 0.1}
+# Each host sends this many thousand packets a second to others, and queues the rest.
+FAULTS["packet_rate"] = 5
 # No fault: the reads have the option stragglers=skip.
 FAULTS["early"] = 0
 # Longer than a delayed acknowledgment, as the pause between a user's reads is.
@@ -43,6 +45,7 @@ def check_condition(text: str) -> str:
 def add_options(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("--hosts", type=int, choices=range(1, MAX_HOST_COUNT + 1), default=20, metavar="N", help="host count")
+    add("--shift-levels", action="store_true", help="put each daemon on another host than its parent")
     add(
         "--rounds",
         type=int,
@@ -67,6 +70,9 @@ def inject_fault(
     if name == "loss":
         match = f"meta l4proto {{ tcp, udp }} numgen random mod 100000 < {round(percent * 1000)}"
         with hosts.drop_packets(name, match):
+            yield []
+    elif name == "packet_rate":
+        with hosts.limit_packet_rate(round(percent * 1000)):
             yield []
     elif name == "blocked_udp":
         with hosts.drop_packets(name, "meta l4proto udp"):
@@ -134,7 +140,7 @@ def measure_network_faults(arguments: argparse.Namespace, workload: Json) -> Jso
     generator = random.Random(arguments.seed)
     samples = {condition: Samples() for condition in arguments.conditions}
     with contextlib.closing(SimulatedCluster(workload, arguments.tgfs.resolve())) as cluster:
-        hosts = BridgedHosts(cluster, arguments.hosts)
+        hosts = BridgedHosts(cluster, arguments.hosts, level_shift=int(arguments.shift_levels))
         hosts.start_session()
         for condition in arguments.conditions * arguments.rounds:
             cluster.wait_until_healthy()
