@@ -154,8 +154,7 @@ Every response was later than the 40 ms that cap the first probe's delay, so eve
 the bypasses added handshakes. Probes now cost a budget: one for four responses, one each 20 ms, and two for each repaired loss. A plain budget of 8 raised the median at 5% loss on
 one machine from 1.3 to 1.5 times that without loss, because needless early probes used it up; with the reserve it is 1.25.
 
-**The remaining factor of 1.4 against 0.4.0 is not explained.** The budget allows 15% more packets, and the front end still bypassed 1 to 4 relays in 50 reads. The next step is to count packets by kind
-behind a `tc` rate limit. With 1% and 5% loss, reads took 228 / 463 and 340 / 622 ms.
+A factor of 1.4 against 0.4.0 remained; see [below](#behind-a-packet-rate-limit). The front end still bypassed 1 to 4 relays in 50 reads. With 1% and 5% loss, reads took 228 / 463 and 340 / 622 ms.
 
 **160,000 nodes.** Without a fault, reads took 0.6-2.8 s, and those of 0.4.0 0.5-2.2 s, against 0.37 s on an earlier cluster. So this run can't decide a target of H + 250 ms. The read during the loss of
 a top relay's machine took 2.6 s, and of three machines 2.1 s; with `stragglers=skip`, 1.7 to 3.1 s. A read during the machines' return took 2.9-4.9 s, because it awaits the nodes that are up again while
@@ -181,3 +180,40 @@ budget. The next step is to keep the reserve from links that have had no answer 
 Two of about 185 histories with `stragglers=skip`, both of `real_processes`, skipped healthy nodes below a relay that was partly cut off. We infer that the relay reported them as late
 before it found them silent. The front end confirms only silence, and an earlier fault report can have given such a node 2 s of lateness. An unacknowledged probe now starts no lateness. The failure is
 too rare for the runs since then to prove that cause.
+
+## Behind a packet rate limit
+
+`bench/run network --nodes 2048 --hosts 4 --shift-levels --conditions packet_rate=10` shows the factor of 1.4 on one machine. The packets were counted with nftables, after six reads under the limit.
+Each row has three runs of 30 reads on two cores of a loaded machine. The versions ran at the same time, and took turns on the cores.
+
+| version | p50 in ms | worst | datagrams a read | SYN, FIN and RST | TCP data | acknowledgments | MB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.4.0 | 184-192 | 243 | 0 | 0-2 | 4,450 | 2,360-2,400 | 1.72 |
+| With the budget | 241-253 | 526 | 1,590-1,620 | 240-330 | 4,600-4,730 | 2,550-2,620 | 2.52 |
+| With the three changes below | 198-212 | 486 | 260-310 | 180-300 | 4,500-4,900 | 2,400-2,740 | 1.97-2.13 |
+
+The time follows the packet count, and three quarters of the excess were datagrams. Each relay spent its whole budget in each read. A log of each probe's cause showed why.
+
+1. **The first delay ended at 40 ms**, below the usual response time. It now ends at 200 ms. That alone gave 790 datagrams and 215 ms, against 1,930 and 248, in one run.
+2. **The time that a probe's answer takes stayed at 2 ms behind a queue of 80 ms.** Only an answer that arrived during its wait gave a sample, and in a queue the response is ahead of it. After a loss, the first
+   delay is twice that time. Most relays had recorded a loss although nothing dropped packets, probably because a datagram overtook a segment. Late answers now give samples, which makes such a mistake harmless.
+3. **A percentile has no margin**, and a queue delays many responses at once. The first delay now includes the time of a probe's answer. Changes 2 and 3 were measured only together.
+
+**Wrong guess:** that the stragglers' rule sent the rest. A percentile for the stragglers' delay stayed at 2 to 5 ms, and they had a tenth of the probes. It was removed.
+
+The repair is as fast as before. Cells are p50 / worst in ms at 2,000 nodes on 20 hosts and three loaded cores, with 100 reads for the first four and 60 for the others. It was not run at 16,000 nodes or on many machines.
+
+| | no loss | 0.1% | 1% | 5% | 5% again | a top relay's host | 10% of the hosts | all faults, early |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 70 / 88 | 71 / 89 | 72 / 90 | 91 / 545 | 91 / 132 | 64 / 1,008 | 61 / 1,027 | 173 / 750 |
+| after | 72 / 86 | 73 / 91 | 73 / 131 | 90 / 415 | 91 / 148 | 66 / 1,057 | 62 / 1,023 | 142 / 717 |
+
+One early read with all faults lacked a healthy rank before the change, and none after it. The cause was not examined.
+
+**What remains** comes mostly from the failure detector.
+
+- SYN probes start after 45 ms of silence and time out after 3 ms, even when `LinkEvidence::queue_delay` has raised the threshold. The next step is to pass that delay to `get_host_silence`.
+- The first read after the limit is set took 0.5-2.1 s, before the change 0.5-1.7 s, and with 0.4.0 0.2-0.3 s. We infer that the sudden queue makes all hosts look silent, whose bypasses have no rate limit.
+  A parent could limit them while most of its hosts are silent at once.
+
+Without a limit, a read at 2,048 nodes sends as many TCP segments as with 0.4.0, 1% more packets and 6% more bytes, both before the change. So packets hardly explain a slower read on one machine.

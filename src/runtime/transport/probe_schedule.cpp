@@ -41,7 +41,7 @@ void ProbeSchedule::end_wait(LinkId link, TimePoint now) {
   if (wait->sample_start_time != kNever) {
     const bool is_late = now - wait->sample_start_time > first_delay_ + 2 * wait->round_trip_time;
     first_delay_ += is_late ? first_delay_ / kIncreaseDivisor : -first_delay_ / kDecreaseDivisor;
-    first_delay_ = std::clamp(first_delay_, kMinInterval, kMaxFirstDelay);
+    first_delay_ = std::clamp(first_delay_, kMinInterval, kMaxInterval);
   }
   if (--wait->count > 0) {
     // A link that keeps delivering responses needs no probes.
@@ -49,7 +49,7 @@ void ProbeSchedule::end_wait(LinkId link, TimePoint now) {
     wait->unconfirmed_time = kNever;
     return set_probe_time(*wait, now + get_first_delay(*wait, now));
   }
-  remove_link(link);
+  remove_wait(link);
   if (waits_.size() <= std::max<size_t>(max_link_count_ / kStragglerCountDivisor, 1))
     schedule_stragglers(now);
 }
@@ -64,6 +64,11 @@ void ProbeSchedule::schedule_stragglers(TimePoint now) {
 }
 
 void ProbeSchedule::remove_link(LinkId link) {
+  last_probe_times_.erase(link);
+  remove_wait(link);
+}
+
+void ProbeSchedule::remove_wait(LinkId link) {
   waits_.erase(link);
   if (!waits_.empty()) return;
   wakeup_ = kNever;
@@ -71,6 +76,7 @@ void ProbeSchedule::remove_link(LinkId link) {
 }
 
 void ProbeSchedule::record_connection(LinkId link, Duration round_trip_time, TimePoint now) {
+  last_probe_times_.erase(link);
   Wait* wait = find_wait(link);
   if (wait == nullptr) return;
   *wait = {.count = wait->count, .round_trip_time = round_trip_time, .start_time = now};
@@ -90,12 +96,12 @@ void ProbeSchedule::record_partial_message(LinkId link, TimePoint now) {
 }
 
 void ProbeSchedule::record_confirmation(LinkId link, TimePoint now) {
-  Wait* wait = find_wait(link);
-  if (wait == nullptr) return;
-  if (wait->last_probe_time != kNever) {
-    const Duration delay = std::min(now - std::exchange(wait->last_probe_time, kNever), kMaxFirstDelay);
+  if (const auto probe = last_probe_times_.extract(link)) {
+    const Duration delay = std::min(now - probe.mapped(), kMaxInterval);
     confirmation_delay_ += (delay - confirmation_delay_) / kSmoothingDivisor;
   }
+  Wait* wait = find_wait(link);
+  if (wait == nullptr) return;
   wait->unconfirmed_time = kNever;
   const Duration interval = (now - wait->start_time) / kConfirmedIntervalDivisor;
   set_probe_time(*wait,
@@ -122,7 +128,7 @@ std::vector<LinkId> ProbeSchedule::take_due_links(TimePoint now) {
     refill_time_ = std::max(refill_time_, now) + kRefillInterval;
     links.push_back(link);
     Wait& wait = waits_.at(link);
-    wait.last_probe_time = now;
+    last_probe_times_[link] = now;
     wait.unconfirmed_time = std::min(unconfirmed_time, now);
     const Duration interval =
         std::min((now - wait.unconfirmed_time) / kUnconfirmedIntervalDivisor, kMaxUnconfirmedInterval);
@@ -148,8 +154,10 @@ ProbeSchedule::Wait* ProbeSchedule::find_wait(LinkId link) {
   return position == waits_.end() ? nullptr : &position->second;
 }
 
+// A queue delays many responses at once, so `first_delay_` needs a margin that grows with the queue.
 Duration ProbeSchedule::get_first_delay(const Wait& wait, TimePoint now) const {
-  const Duration delay = is_lossy(now) ? std::min(2 * confirmation_delay_, first_delay_) : first_delay_;
+  const Duration delay =
+      is_lossy(now) ? std::min(2 * confirmation_delay_, first_delay_) : first_delay_ + confirmation_delay_;
   return std::max(delay, kMinInterval) + 2 * wait.round_trip_time;
 }
 

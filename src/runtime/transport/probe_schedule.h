@@ -18,15 +18,15 @@ namespace tgfs {
 class ProbeSchedule {
  public:
   static constexpr Duration kMinInterval = std::chrono::milliseconds(2);
-  static constexpr Duration kMaxFirstDelay = std::chrono::milliseconds(40);
-  // A responsive peer gets no probe after a longer interval, because TCP would be as fast.
+  static constexpr Duration kInitialFirstDelay = std::chrono::milliseconds(20);
+  // Bounds the estimates and the intervals for a responsive peer, because TCP would be as fast.
   static constexpr Duration kMaxInterval = std::chrono::milliseconds(200);
   static constexpr int kMaxBurstProbeCount = 16;
   static constexpr int kMaxEarlyProbeCount = 2;  // While many responses are due. The rest is for stragglers.
   static constexpr int kResponsesPerProbe = 4;
   static constexpr Duration kRefillInterval = std::chrono::milliseconds(20);  // For one probe.
 
-  // Waits on one link can overlap. The other calls do nothing for a link without a wait.
+  // Waits on one link can overlap. The other calls schedule nothing for a link without a wait.
   void begin_wait(LinkId link, Duration round_trip_time, TimePoint now);
   void end_wait(LinkId link, TimePoint now);
   void remove_link(LinkId link);
@@ -56,11 +56,11 @@ class ProbeSchedule {
     // The next response's delay from this time adjusts `first_delay_`. kNever after a loss or a handshake.
     TimePoint sample_start_time = kNever;
     TimePoint probe_time = kNever;
-    TimePoint last_probe_time = kNever;   // Until its confirmation.
     TimePoint unconfirmed_time = kNever;  // Of the first probe since the last confirmation.
   };
 
   Wait* find_wait(LinkId link);
+  void remove_wait(LinkId link);
   // Returns the time from which the budget allows a probe.
   TimePoint get_budget_time() const;
   void refill_budget(Duration time, TimePoint now);
@@ -70,9 +70,12 @@ class ProbeSchedule {
   void set_probe_time(Wait& wait, TimePoint time);
 
   absl::flat_hash_map<LinkId, Wait> waits_;
+  // Until the confirmation. An entry outlasts its wait, because a queued probe is answered after the
+  // response.
+  absl::flat_hash_map<LinkId, TimePoint> last_probe_times_;
   size_t max_link_count_ = 0;  // Of `waits_`, since it was last empty.
-  Duration first_delay_ = kMaxFirstDelay / 2;
-  Duration confirmation_delay_ = kMinInterval;  // From a probe to its answer, smoothed.
+  Duration first_delay_ = kInitialFirstDelay;
+  Duration confirmation_delay_{};  // From a probe to its answer, smoothed.
   TimePoint lossy_until_;
   TimePoint refill_time_;  // When the budget will be full again.
   TimePoint wakeup_ = kNever;

@@ -87,7 +87,26 @@ TEST_F(ProbeScheduleTest, CongestionCausesFewProbesAndLeavesSomeForAStraggler) {
   begin_waits();
   advance_time(kResponseTime);
   end_waits(kLinkCount - 1);
-  EXPECT_GE(advance_time(ProbeSchedule::kMaxFirstDelay * 2), 1);
+  EXPECT_GE(advance_time(80ms), 1);
+}
+
+TEST_F(ProbeScheduleTest, SteadyQueueCausesFewProbesEvenAfterALoss) {
+  constexpr Duration kQueueDelay = 80ms;
+  const auto run_queued_operation = [&] {
+    schedule_.record_loss(1, now_);
+    begin_waits();
+    const size_t probe_count = advance_time(kQueueDelay);
+    end_waits(kLinkCount);
+    // The responses were ahead of the probes' answers in the queue.
+    now_ += kQueueDelay;
+    for (LinkId link = 1; link <= kLinkCount; ++link) schedule_.record_confirmation(link, now_);
+    return probe_count;
+  };
+  EXPECT_GT(run_queued_operation(), 0);
+  for (int index = 0; index < 5; ++index) run_queued_operation();
+  size_t probe_count = 0;
+  for (int index = 0; index < 20; ++index) probe_count += run_queued_operation();
+  EXPECT_LE(probe_count, 20);
 }
 
 TEST_F(ProbeScheduleTest, LostLinksDoNotTakeTheProbesOfAnother) {
