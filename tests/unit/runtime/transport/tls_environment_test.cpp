@@ -109,6 +109,9 @@ TEST_F(TlsEnvironmentTest, BacklogToAHostExplainsTheSilenceOfOnlyItsOtherLinks) 
   EXPECT_FALSE(environment.is_link_congested(displaced_link));
 
   const std::string message = make_pattern(4 << 20);
+  // The scan above stays valid for 50 ms. The next one must directly follow the first message, because the
+  // server's receive buffer can then grow until no message leaves a backlog.
+  run_for(*loop_, 60ms);
   environment.send_message(busy_link, message);
   ASSERT_TRUE(run_until(*loop_, [&] {
     if (server_.messages.empty()) return environment.is_link_congested(displaced_link);
