@@ -6,7 +6,7 @@ A host thread enqueues a collective and later waits for its device. So the stack
 driver's unnamed inner frames, and show no suspect. `block_until_ready` of JAX 0.10 was even `progressing`: it wakes periodically, and
 its native frames hold a deadline.
 
-No GPU was available. The table at the end has what was checked instead.
+No GPU was available at first. "Checks" has what was checked instead, and the last section the later runs on one.
 
 ## The source of the counts
 
@@ -65,3 +65,21 @@ after an exit. So only node 0 uses the variables, and the others are read from P
 | 2,000 | 128,000 | 2.01 s | 3.49, 3.45, 3.49 s |
 
 A simulated rank's evidence has only its main thread, so these times omit the sampling of 72 threads a rank.
+
+## On a GPU
+
+One H200 with driver 580, CUDA 13.0, NCCL 2.28.9, PyTorch 2.11 and JAX 0.11, on Linux 6.18, as an unprivileged user. Each job ran once, and up to
+six jobs shared the device. Three ranks of NCCL shared it through distinct `NCCL_HOSTID`s. `tgfs up` took under 0.1 s, and
+`tgfs diagnose` 2.8 s. The labels are model-labelled.
+
+| jobs | result |
+| --- | --- |
+| PyTorch and JAX, of which rank 2 skips an all-reduce | `stalled`, rank 2: from PyTorch's counters, and from RAS for JAX |
+| Their healthy variants; eager, compiled and graph training; two loops of JAX | All 7 `progressing` |
+| A long kernel, awaited in 8 ways | All `stalled`, none `hung` |
+| `--gpu-frames` of a kernel that polls a flag | The kernel and its line, in 3.9 s. `gpu_stack` alone took 0.7 s. |
+| One rank in such a kernel, while three read a pipe | **Wrong order:** the three were the suspect. A wait for a GPU counted as a possible collective even without a library that could run one. Now the smaller set comes first. |
+| Two loops of 1 ms kernels without a counter on the host | One `progressing`, beside 2 other processes. **One `stalled`,** beside 12: every sample fell into `cudaDeviceSynchronize`, with equal frames. This remains a known issue. |
+
+`tests/recordings/jobs/gpu.*` has all of these but the last `stalled` loop. The fix of the order was checked only on its recording. I did not see
+whether the process ended normally after cuda-gdb's three attaches, because the run ended before its kernel did.

@@ -188,8 +188,8 @@ Suspects select_by_calls(const Groups& groups, const WaitGraph& graph, const Ran
 }
 
 // Returns the ranks that wait for their GPUs while the others wait for ranks, unless they are a majority
-// whose GPUs may themselves wait for the others.
-Suspects select_beside_devices(const Groups& groups, const WaitGraph& graph) {
+// whose GPUs may themselves wait for the others. They precede a larger `sink` if their GPUs wait for no rank.
+Suspects select_beside_devices(const Groups& groups, const WaitGraph& graph, const RankGroup* sink) {
   RankBitmap bitmap;
   for (const RankGroup& group : groups) {
     if (group.awaits_device()) bitmap.add_ranks(group.ranks);
@@ -200,10 +200,12 @@ Suspects select_beside_devices(const Groups& groups, const WaitGraph& graph) {
       !classes.empty() && std::ranges::all_of(classes, [](const CommunicationClass& rank_class) {
         return rank_class.communication.gpu_library.empty();
       });
-  if (ranks.empty() || ranks == graph.get_waiting_ranks() ||
-      (!are_devices_local && 2 * ranks.size() > graph.get_waiting_ranks().size()))
-    return {};
-  return {{ranks}};
+  const RangeSet& waiting_ranks = graph.get_waiting_ranks();
+  const bool is_suspect =
+      sink != nullptr
+          ? are_devices_local && ranks.size() < sink->ranks.size()
+          : ranks != waiting_ranks && (are_devices_local || 2 * ranks.size() <= waiting_ranks.size());
+  return is_suspect && !ranks.empty() ? Suspects{{ranks}} : Suspects();
 }
 
 // Returns the suspects that the waits of the hosts' threads identify.
@@ -213,7 +215,8 @@ Suspects select_by_waits(const Groups& groups, const WaitGraph& graph,
   const bool has_clear_sink =
       !sinks.empty() && !may_be_idle_by_design(*sinks.front(), graph.get_all_ranks().size());
   Suspects suspects = has_clear_sink ? Suspects() : select_by_arguments(groups, graph);
-  if (suspects.empty() && !has_clear_sink) suspects = select_beside_devices(groups, graph);
+  if (suspects.empty())
+    suspects = select_beside_devices(groups, graph, has_clear_sink ? sinks.front() : nullptr);
   if (suspects.empty() && sinks.empty()) {
     if (groups.size() == 1) return {{waiting_ranks}};
     suspects = select_by_calls(groups, graph, waiting_ranks);
