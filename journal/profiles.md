@@ -87,3 +87,46 @@ threads, 60-80 ms before, 360-370 ms with a scan of all threads at each observat
 - Programs that were written without reading the rules (model-labelled), on shared cores: the rank was right in 9 of 10 at a load of 100, and in 6 of 10 above 200.
   Of 4 balanced programs, 1 and 2 got a straggler, which may have been real preemption. The miss waits with `MPI_Test` and `usleep`, which is no time in a
   communication call. The function was right in 7 of 10, when it was the outermost with 60% of the largest extra time. It now needs 90%, which has not been scored.
+
+## A blind test of the final rule
+
+At 8e81f877, a model that had read the manual and the issue, but not this journal, the tests or the code, wrote 20 programs before its first profile. They are
+model-labelled. The manual states the thresholds, so those were known. Each ran once as a user other than root, with 4 ranks on 5 cores, for the default 10 s, without tuning.
+Compilers at idle priority, and for the last few programs a test suite, also used those cores.
+
+| with a straggler | its difference | named |
+| --- | --- | --- |
+| C, Open MPI, a stencil with `MPI_Sendrecv` | Twice the rows | right |
+| Fortran, MPICH, pair forces | 30% more particles | right |
+| C, MPICH, checkpoints into a pipe | A slow reader | right |
+| C, Open MPI, a new worker thread in each step | 2.5 times the work | right |
+| C, MPICH, `MPI_Test` and `usleep` | 60% more work | right |
+| mpi4py, Open MPI, gather and broadcast | 50% more records | right |
+| PyTorch DDP, Gloo | Twice the batch | right |
+| PyTorch DDP, Gloo, a loader process | 80 ms a batch, against 2 ms | right |
+| PyTorch, Gloo, a thread pool and a polled all-reduce | Twice the work | right |
+| Fortran, Open MPI, a ring with `MPI_Waitall` | Only it writes formatted output | right |
+
+| balanced | named |
+| --- | --- |
+| C: random work; a rotating heavy step; all-to-all; a manager with workers; a worker thread with a polled barrier | nobody, in all 5 |
+| Fortran: work within 3%; a pipeline with output | nobody, in both |
+| k-means with mpi4py; DDP with random batch sizes | nobody, in both |
+| DDP, where each rank's loader process sleeps 40 ms a batch | **ranks 1 and 3** |
+
+So 10 of 10 stragglers were named, and **1 of 10 balanced jobs got stragglers**, where the goal is none. In that job, the ranks spent 17% to 50% of their time in the all-reduce.
+The likely cause, not verified: loaders with equal periods keep the phases of their starts, so the latest rank awaits its loader in every step, and the others await that rank.
+Such an offset does not vary between periods, so the test cannot reject it, although a faster loader in those ranks alone would gain nothing.
+
+Other results of that test:
+
+- The function of the extra time was useless twice: `Thread._bootstrap` for the pool, and an unnamed frame of libgfortran.
+- In the four DDP jobs, 0.2-1.4% of the time had the false root `c10::DefaultCPUAllocator::ReportAndDelete`. The stacks examined ended in MKL, after `[inferred callers]`.
+- With three jobs on 5 cores and 3 s of samples, an Open MPI rank with four times the work was named in only 1 of 3 profiles.
+- Chromium renders the flame graph without errors. A click does nothing, and the heading is clipped at the right edge.
+- `events`, `break`, `break @crash` and `profile` worked through the mount and Python, and with `watch --crash` on the command line, on Open MPI, MPICH and PyTorch.
+  Across a killed relay and a killed front end, each of the three clients had exactly 60 hits, 60 `continued` and one exit for each of 4 ranks.
+- 10 of 20 ranks that exited normally with a breakpoint had `cleared` before `exited`, and the others did not.
+- `bench/profile/run 4`, nine rounds at a load of 70-440: 13.8-26.9 s alone (median 17.7), 13.4-30.2 s beside `watch --crash` (19.2), and 13.4-25.3 s with a profile (17.5).
+  That noise decides neither target. In three runs of 10 s, the daemons used 580-600 ms of CPU for a profile and 160-250 ms for `watch --crash`, its start included, against 10-60 ms
+  when idle. That is 1.5% and 0.4-0.6% of four cores, without the kernel's work in the ranks.
