@@ -79,7 +79,7 @@ six jobs shared the device. Three ranks of NCCL shared it through distinct `NCCL
 | A long kernel, awaited in 8 ways | All `stalled`, none `hung` |
 | `--gpu-frames` of a kernel that polls a flag | The kernel and its line, in 3.9 s. `gpu_stack` alone took 0.7 s. |
 | One rank in such a kernel, while three read a pipe | **Wrong order:** the three were the suspect. A wait for a GPU counted as a possible collective even without a library that could run one. Now the smaller set comes first. |
-| Two loops of 1 ms kernels without a counter on the host | One `progressing`, beside 2 other processes. **One `stalled`,** beside 12: every sample fell into `cudaDeviceSynchronize`, with equal frames. This remains a known issue. |
+| Two loops of 1 ms kernels without a counter on the host | One `progressing`, beside 2 other processes, by the samples of only one of its two ranks. **One `stalled`,** beside 12: every sample fell into `cudaDeviceSynchronize`, with equal frames. This remains a known issue. |
 
 `tests/recordings/jobs/gpu.*` has all of these but the last `stalled` loop. The fix of the order was checked only on its recording. I did not see
 whether the process ended normally after cuda-gdb's three attaches, because the run ended before its kernel did.

@@ -38,7 +38,7 @@ CommandLine::CommandLine()
   application_.set_version_flag("--version", "tgfs " TGFS_VERSION);
   application_.require_subcommand(0, 1);
   application_.footer(
-      "Exit status: 0 complete, 1 error, 2 usage, 3 partial, and for `watch` 4 hung, 5 stalled.");
+      "Exit status: 0 complete, 1 error, 2 usage, 3 partial, and for `watch` 4 hung, 5 stalled, 6 failed.");
   add_session_option(application_);
 }
 
