@@ -126,7 +126,8 @@ Other results of that test:
 - Chromium renders the flame graph without errors. A click does nothing, and the heading is clipped at the right edge.
 - `events`, `break`, `break @crash` and `profile` worked through the mount and Python, and with `watch --crash` on the command line, on Open MPI, MPICH and PyTorch.
   Across a killed relay and a killed front end, each of the three clients had exactly 60 hits, 60 `continued` and one exit for each of 4 ranks.
-- 10 of 20 ranks that exited normally with a breakpoint had `cleared` before `exited`, and the others did not.
+- 10 of 20 ranks that exited normally with a breakpoint had `cleared` before `exited`, and the others did not. A thread's perf events end before it is a zombie, which
+  the holder took for an `execve`. It now reads `PF_EXITING`: the new test failed 6 of 10 times before, and 0 of 10 after.
 - `bench/profile/run 4`, nine rounds at a load of 70-440: 13.8-26.9 s alone (median 17.7), 13.4-30.2 s beside `watch --crash` (19.2), and 13.4-25.3 s with a profile (17.5).
   That noise decides neither target. In three runs of 10 s, the daemons used 580-600 ms of CPU for a profile and 160-250 ms for `watch --crash`, its start included, against 10-60 ms
   when idle. That is 1.5% and 0.4-0.6% of four cores, without the kernel's work in the ranks.

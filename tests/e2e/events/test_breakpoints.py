@@ -131,6 +131,16 @@ def test_expired_hold_clears_its_breakpoint(job):
 
 
 @run_in_pid_namespace
+def test_exit_clears_no_breakpoint(job):
+    job.write_command("break take_step")
+    for index, rank in enumerate(job.ranks):
+        rank.kill()
+        (event,) = job.events.read().events
+        assert event.kind != "cleared"
+        assert list(event.members) == [index]
+
+
+@run_in_pid_namespace
 def test_hit_during_a_pause_of_the_node_server_expires(job):
     job.write_command("break take_step 500ms")
     job.session.pause_daemons(job.session.get_daemons("node")[0])

@@ -83,9 +83,14 @@ class HeldProcess {
     const ThreadStatus main_thread = read_tracee_status(process_->get_pid()).value_or(ThreadStatus());
     const bool is_running = main_thread.state == 'R' || main_thread.state == 'S';
     poll_leases();
-    if ((events & POLLHUP) != 0 && !main_thread.has_exited())
-      end_breakpoints([](const auto&) { return true; });
-    if ((events & POLLHUP) != 0 && main_thread.has_exited()) remove_thread(process_->get_pid());
+    if ((events & POLLHUP) != 0) {
+      // The main thread's events end at an execve, and during its exit, before it is a zombie.
+      if (const auto stat = process_->read_stat(); stat && !stat->is_exiting) {
+        end_breakpoints([](const auto&) { return true; });
+      } else {
+        remove_thread(process_->get_pid());
+      }
+    }
     // Nobody has released or renewed their holds, so each further hit would only delay the job.
     end_breakpoints(
         [](const ActiveBreakpoint& breakpoint) { return breakpoint.hold_expiry <= Clock::now(); });
