@@ -21,6 +21,7 @@ constexpr size_t kMaxValueCount = 32;  // Of one series.
 // A cycle of a few hundred states recurs within this many samples.
 constexpr size_t kRecentSampleCount = 32;
 constexpr size_t kNodeBytes = 96;
+constexpr double kMaxStepsPerSecond = 1e8;  // No loop counts nanoseconds between its waits or calls.
 
 // Returns the difference of two integers, in either half of the word or as doubles, or 0 for other values.
 int64_t subtract_integers(uint64_t later, uint64_t earlier) {
@@ -91,6 +92,7 @@ Change compare_samples(const StateSample& earlier, const StateSample& later) {
 }
 
 bool have_different_rates(const ValueHistory::Counter& fast, const ValueHistory::Counter& slow) {
+  if (fast.may_be_clock || slow.may_be_clock) return false;
   // Samples at different positions cover different times.
   constexpr double kMinDistance = 32;
   return fast.position == slow.position ? fast.distance > 1.1 * slow.distance
@@ -173,8 +175,10 @@ void ValueHistory::add_sample(uint32_t round, StateSample sample) {
     ++series.change_count;
     series.has_recurred |= std::ranges::count(series.values, word.value) > 0;
     if (series.values.size() < kMaxValueCount) series.values.push_back(word.value);
-    if (is_current_time(word, sample) || is_elapsed_time(word, first_value, sample, reference->sample))
-      ++series.clock_count;
+    const bool is_time = is_current_time(word, sample);
+    if (is_time || is_elapsed_time(word, first_value, sample, reference->sample)) ++series.clock_count;
+    series.is_timestamp |= is_time || is_current_second(word.value / std::milli::den) ||
+                           is_current_second(word.value / std::micro::den);
     // A double that counts from 0 is whole only from its second value on.
     series.is_integer = step != 0 && (series.is_integer || (series.change_count == 2 && first_value == 0));
     if (step != 0) (step > 0 ? series.has_increased : series.has_decreased) = true;
@@ -184,10 +188,12 @@ void ValueHistory::add_sample(uint32_t round, StateSample sample) {
 std::vector<ValueHistory::Counter> ValueHistory::list_counters(uint32_t min_change_count) const {
   std::vector<Counter> counters;
   for (const auto& [key, series] : series_) {
-    if (!series.is_counter() || series.change_count < min_change_count) continue;
+    if (!series.is_monotonic_integer() || series.change_count < min_change_count) continue;
     const auto distance =
         static_cast<double>(std::abs(subtract_integers(series.last_value, series.values[0])));
-    if (distance > 0) counters.push_back({key.first, distance, distance / Seconds(series.duration).count()});
+    const double rate = distance / Seconds(series.duration).count();
+    if (series.is_clock() && (series.is_timestamp || rate > kMaxStepsPerSecond)) continue;
+    if (distance > 0) counters.push_back({key.first, distance, rate, series.is_clock()});
   }
   return counters;
 }
@@ -210,8 +216,9 @@ Change ValueHistory::get_change(uint32_t min_change_count, std::span<const Count
 }
 
 size_t ValueHistory::count_irregular_words() const {
-  return std::ranges::count_if(
-      series_, [](const auto& entry) { return !entry.second.is_clock() && !entry.second.is_counter(); });
+  return std::ranges::count_if(series_, [](const auto& entry) {
+    return !entry.second.is_clock() && !entry.second.is_monotonic_integer();
+  });
 }
 
 size_t ValueHistory::count_bytes() const {

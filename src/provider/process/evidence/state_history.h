@@ -80,7 +80,8 @@ class ValueHistory {
   struct Counter {
     uint64_t position;
     double distance;
-    double rate;  // In a second.
+    double rate;        // In a second.
+    bool may_be_clock;  // It grows by one in a millisecond or a microsecond, as a counter can by chance.
   };
 
   // `round` never decreases.
@@ -104,9 +105,10 @@ class ValueHistory {
     bool is_integer = true;
     bool has_increased = false;
     bool has_decreased = false;
+    bool is_timestamp = false;  // Its value is the current time.
 
     bool is_clock() const { return 2 * clock_count >= change_count; }
-    bool is_counter() const { return !is_clock() && is_integer && has_increased != has_decreased; }
+    bool is_monotonic_integer() const { return is_integer && has_increased != has_decreased; }
   };
 
   ReferenceSamples references_;

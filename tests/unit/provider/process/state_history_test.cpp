@@ -70,7 +70,12 @@ TEST(ValueHistoryTest, TellsCountersAndClocksFromResults) {
   EXPECT_EQ(classify_words({{8, 8}}), Change::kNone);
   EXPECT_EQ(classify_words({{now - 1, now}, {900, 70}}), Change::kCyclic);
   EXPECT_EQ(classify_words({{get_bits(5.1), get_bits(5.4), get_bits(5.7)}}), Change::kCyclic);
-  EXPECT_EQ(classify_words({{kCount, kCount + 300'000}}), Change::kCyclic);
+  EXPECT_EQ(classify_words({{now * 1000, now * 1000 + 300}}), Change::kCyclic);
+  EXPECT_EQ(classify_words({{kCount, kCount + 300'000'000}}), Change::kCyclic);
+  // A counter can have the rate of a clock, so such a word is a change, but no second counter.
+  EXPECT_EQ(classify_words({{kCount, kCount + 300}}), Change::kCounter);
+  EXPECT_EQ(classify_words({{kCount, kCount + 300'000}}), Change::kCounter);
+  EXPECT_EQ(classify_words({{kCount, kCount + 300'000}, {kCount, kCount + 20}}), Change::kCounter);
   EXPECT_EQ(classify_words({{kCount + 3, kCount + 17, kCount + 9}}), Change::kCyclic);
   EXPECT_EQ(classify_words({{get_bits(0.5), get_bits(7.5), get_bits(0.5)}}), Change::kCyclic);
   EXPECT_EQ(classify_words({{kCount, kCount + 20}, {get_bits(7), get_bits(27)}}), Change::kCounter);
