@@ -63,7 +63,7 @@ moves for progress: a retry loop over `range(1000000)` around the user's own pre
 ## A counter at the rate of a clock
 
 A word counted as a clock if it grew by the elapsed time, within 10%, in any unit. A loop around `sleep(0.001)` counts about 940 steps a second, so on an idle
-host `progress` said `state_changed: false` in 143 to 153 of about 150 reads, where 45240b1 said `true`. Load had hidden that from the tests. A count of
+host `progress` said `state_changed: false` in nearly all of about 150 reads, where 45240b1 said `true`. Load had hidden that from the tests. A count of
 `MPI_Test` calls near a million a second probably made one run `stalled` instead of `undetermined` in the same way; that run was not reproduced.
 
 No tolerance separates the two. An integer with the rate of milliseconds or microseconds is therefore a counter, unless its value is the current time. It
