@@ -24,6 +24,21 @@ A timer in the node server does not cover its death, and a watchdog process can 
 holds both ends of a pipe whose owner (`F_SETOWN`) is the stopped process and whose signal (`F_SETSIG`) is `SIGCONT`.
 When the kernel closes either end, it resumes the process. That costs two descriptors for each lease.
 
+## When a lease begins
+
+The time counted from the command's start. On a saturated host, `stop_for 100ms` of 64 sleeping ranks expired before some had got a CPU
+to stop on, and their outcome was `unknown`: in 3 of 6 runs of `stop_at_lease_expiry_blocks_node`, three at once beside 12 spinning processes on 3 cores.
+
+| option | outcome |
+| --- | --- |
+| Report `ok` once the signal is sent | A rank that never stopped would be `ok`. |
+| Record the lease without an expiry until it is confirmed | A paused node server would leave the rank stopped. |
+| Always wait for the 2 s of `stop` | One thread in state `D` holds the others for 2 s, whatever the lease. |
+| Restart the time when the process is seen stopped, and at an expiry unless a thread is in state `D` | Chosen: 0 of 18 runs failed. |
+
+A node server can wait for a CPU too, so the watchdog leaves it 2 s for an unconfirmed lease, unless it is paused. A lease that the watchdog
+has ended does not restart, or the command would take effect a second time after the pause.
+
 ## `down`
 
 The record of stopped processes was named by the front end's address and the node's name. A new front end has a new port,

@@ -131,6 +131,7 @@ Status ProcessController::apply_command(const Process& process, const WriteReque
       return result.status;
     });
   event.kind = Event::kHold;
+  event.lease_duration = command->lease_duration;
   return hold_process(process, **tracked, {.event = event, .path = format_path(process, rank)},
                       stat->thread_count)
       .map([&] { on_state_(process.get_key(), StopChange::kStopped); });
@@ -159,7 +160,7 @@ StopHolder ProcessController::get_identity() {
 
 Status ProcessController::hold_process(const Process& process, TrackedProcess& tracked, TableRequest request,
                                        uint64_t thread_count) {
-  const StopHolder& holder = request.event.caller;
+  StopHolder& holder = request.event.caller;
   // Outside the row's lock, because these can take long.
   const Result<StopState> lasting_state = read_lasting_stop_state(process);
   Status status = lasting_state.and_then([&](StopState state) {
@@ -171,11 +172,17 @@ Status ProcessController::hold_process(const Process& process, TrackedProcess& t
   if (status && holder.is_lease()) status = watch_lease(tracked);
   if (!status) return status;
 
+  bool has_expired = false;
   const auto repeat_request = [&]() -> Result<TableResult> {
     const std::shared_lock lock(shutdown_mutex_);
     if (is_shut_down_) return make_error(ESHUTDOWN, "the session is ending");
     request.lock_deadline = Clock::now() + kRowLockTimeout;
-    return apply_request(process, tracked, request);
+    Result<TableResult> result = apply_request(process, tracked, request);
+    if (!result) return result;
+    request.event.is_repeated = true;
+    holder.expiry = result->caller_expiry;
+    has_expired = holder.is_lease() && std::ranges::count(result->entry.holders, holder) == 0;
+    return result;
   };
   request.read_state = [&](const Process& /*process*/) {
     Result<StopState> state = read_stop_state(process);
@@ -194,8 +201,7 @@ Status ProcessController::hold_process(const Process& process, TrackedProcess& t
   const bool may_leave_signal_pending = lasting_state != StopState::kRunning || !holder.is_lease();
   const auto is_decided = [&] {
     if (!result) return result.error().code == ESRCH || result.error().code == ESHUTDOWN;
-    return Clock::now() >= holder.expiry ||
-           (result->entry.is_confirmed() && result->state == StopState::kStopped) ||
+    return has_expired || (result->entry.is_confirmed() && result->state == StopState::kStopped) ||
            (result->state == StopState::kDebugged &&
             (result->entry.is_confirmed() || (result->has_own_signal && may_leave_signal_pending)));
   };

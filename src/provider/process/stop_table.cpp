@@ -178,6 +178,13 @@ bool takes_signals(const ThreadStatus& status) {
   return std::string_view("RSTt").find(status.state) != std::string_view::npos;
 }
 
+bool has_uninterruptible_thread(const Process& process) {
+  return std::ranges::any_of(process.list_threads().value_or(std::vector<pid_t>()), [&](pid_t thread_id) {
+    const auto status = read_thread_status(process, thread_id);
+    return status && !status->has_exited() && !takes_signals(*status);
+  });
+}
+
 // The rows in which this process's session is a holder, in case a cleanup of /tmp removes their files.
 class RowCopies {
  public:
@@ -335,12 +342,15 @@ Result<TableResult> apply_table_request(const Process& process, uint64_t key, co
   if (copies != nullptr && previous_row.holders.empty())
     previous_row = copies->find_lasting_row(process, key);
   ThreadStatus thread;
-  const auto observation = request.event.kind == Kind::kResume
-                               ? StopObservation()
-                               : observe_process(process, previous_row, request, thread);
+  auto observation = request.event.kind == Kind::kResume
+                         ? StopObservation()
+                         : observe_process(process, previous_row, request, thread);
   if (!observation) return forward_error(observation);
+  const TimePoint now = Clock::now();
+  if (request.event.is_repeated && request.event.caller.expiry <= now)
+    observation->has_uninterruptible_thread = has_uninterruptible_thread(process);
   const TableResult result{
-      compute_stop_transition(previous_row.get_entry(), *observation, request.event, Clock::now()),
+      compute_stop_transition(previous_row.get_entry(), *observation, request.event, now),
       previous_row.get_entry(), observation->state, observation->has_own_signal,
       request.path.empty() ? previous_row.path : request.path};
   if (request.is_dry_run) return result;

@@ -56,6 +56,22 @@ StopSignal confirm_stop(StopEntry& entry, const StopObservation& observation) {
   return StopSignal::kNone;
 }
 
+// The time in which a thread or the node server waits for a CPU does not count toward a lease. One that the
+// watchdog has ended stays expired, so that a node server does not stop the process again after a pause.
+StopHolder restart_lease(StopEntry& entry, const StopObservation& observation, const StopEvent& event,
+                         TimePoint now) {
+  StopHolder holder = event.caller;
+  const bool has_stopped =
+      observation.state == StopState::kStopped || observation.state == StopState::kDebugged;
+  const bool awaits_cpu = holder.expiry <= now && !observation.has_uninterruptible_thread;
+  if (event.kind != Kind::kHold || !holder.is_lease() || (event.is_repeated && !has_stopped && !awaits_cpu))
+    return holder;
+  if (event.is_repeated && std::erase(entry.holders, holder) == 0) return holder;
+  holder.expiry = std::max(holder.expiry, now + event.lease_duration);
+  if (event.is_repeated) add_holder(entry, holder);
+  return holder;
+}
+
 StopSignal hold_process(StopEntry& entry, const StopObservation& observation, const StopHolder& holder) {
   if (entry.holders.empty()) entry.phase = observation.state == StopState::kRunning ? kSignaled : kForeign;
   const bool is_new = entry.holders.empty();
@@ -124,9 +140,10 @@ StopTransition compute_stop_transition(StopEntry entry, const StopObservation& o
   // A hit proves that the process has left an earlier stop.
   if (event.kind == Kind::kHit && entry.is_confirmed() && !observation.has_own_signal) entry = {};
   if (!entry.holders.empty()) apply_observation(entry, observation, event.kind);
+  const StopHolder caller = restart_lease(entry, observation, event, now);
   if (event.kind == Kind::kHit) add_holder(entry, event.caller);
   const bool was_held = !entry.holders.empty();
-  StopTransition transition{std::move(entry)};
+  StopTransition transition{.entry = std::move(entry), .caller_expiry = caller.expiry};
   std::vector<StopHolder>& holders = transition.entry.holders;
   if (event.kind == Kind::kHold && event.caller.is_lease() && transition.entry.phase == kUnproven &&
       is_running(observation)) {
@@ -134,8 +151,8 @@ StopTransition compute_stop_transition(StopEntry entry, const StopObservation& o
         EBUSY,
         "the process runs under a tracer during an earlier stop, which the end of a lease could end; "
         "`resume` it first");
-  } else if (event.kind == Kind::kHold && event.caller.expiry > now) {
-    transition.signal = hold_process(transition.entry, observation, event.caller);
+  } else if (event.kind == Kind::kHold && caller.expiry > now) {
+    transition.signal = hold_process(transition.entry, observation, caller);
   }
   std::erase_if(holders, [&](const StopHolder& holder) { return holder.expiry <= now; });
 

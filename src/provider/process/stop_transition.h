@@ -40,7 +40,8 @@ struct StopObservation {
   bool has_own_signal = false;    // SIGSTOP is pending in the thread that tgfs has last signaled.
   bool has_foreign_stop = false;  // SIGSTOP is pending in the process.
   bool has_pending_resume = false;
-  bool is_sender_alive = true;  // The node server that has last sent SIGSTOP.
+  bool is_sender_alive = true;              // The node server that has last sent SIGSTOP.
+  bool has_uninterruptible_thread = false;  // Read only for a kHold whose lease has expired.
 };
 
 // Each event also ends the expired leases.
@@ -62,6 +63,9 @@ struct StopEvent {
   std::span<const LeaseOwner> open_owners;
   StopPolicy policy = StopPolicy::kKeepHolders;
   uint64_t previous_session = 0;
+  // For a kHold with a lease, whose time restarts until the stop is confirmed.
+  Duration lease_duration{};
+  bool is_repeated = false;  // `caller.expiry` is then the `caller_expiry` of the previous transition.
 };
 
 // A stop signal is sent after the new entry is saved, and SIGCONT before, so that a crash between the two
@@ -76,8 +80,9 @@ enum class StopSignal : uint8_t {
 struct StopTransition {
   StopEntry entry;
   StopSignal signal = StopSignal::kNone;
-  Status status;               // The entry and the signal apply even after an error.
-  bool is_unresolved = false;  // kEndSession has kept the session's holder of an unproven stop.
+  Status status;                     // The entry and the signal apply even after an error.
+  bool is_unresolved = false;        // kEndSession has kept the session's holder of an unproven stop.
+  TimePoint caller_expiry = kNever;  // After kHold.
 };
 
 StopTransition compute_stop_transition(StopEntry entry, const StopObservation& observation,

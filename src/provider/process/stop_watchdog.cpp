@@ -8,12 +8,15 @@
 #include <map>
 
 #include "base/common/isolated_fork.h"
+#include "base/common/process_state.h"
 
 namespace tgfs::process {
 namespace {
 
 // After an expiry, the node server has this long to end the lease itself, and to log that.
 constexpr Duration kExpiryDelay = std::chrono::milliseconds(250);
+// Until it has confirmed the stop, it restarts the lease's time, for which it may have to wait for a CPU.
+constexpr Duration kUnconfirmedExpiryDelay = std::chrono::seconds(2);
 // A notification precedes the lease's row, for which the node server may have to wait.
 constexpr Duration kMinWatchTime = 4 * kRowLockTimeout;
 // Of the watchdog's descriptors, these are not used for pipes.
@@ -106,7 +109,10 @@ bool poll_watched_process(WatchedProcess& watched, const StopHolder& server, boo
   watched.resumes_at_exit = at_exit->signal == StopSignal::kContinue;
   watched.resumes_at_exit ? watched.resume_at_exit.arm(**process) : watched.resume_at_exit.disarm();
   const TimePoint expiry = at_exit->previous_entry.get_next_expiry(server.server);
-  if (expiry < Clock::now() - kExpiryDelay && apply_event(StopEvent::Kind::kExpire, /*is_dry_run=*/false))
+  const bool is_overdue = expiry < Clock::now() - kExpiryDelay &&
+                          (at_exit->previous_entry.is_confirmed() || is_process_stopped(getppid()) ||
+                           expiry < Clock::now() - kUnconfirmedExpiryDelay);
+  if (is_overdue && apply_event(StopEvent::Kind::kExpire, /*is_dry_run=*/false))
     watched.resume_at_exit.disarm();
   return expiry != kNever || Clock::now() < watched.notification_time + kMinWatchTime;
 }

@@ -113,6 +113,15 @@ TEST_F(ControlTest, EndsLeaseUnlessRenewedOrMadePermanent) {
   EXPECT_EQ(permanent.get_state(), 'T');
 }
 
+TEST_F(ControlTest, ConfirmsLeaseThatIsShorterThanTheStop) {
+  const Target target = start_target("sleep");
+  for (int iteration = 0; iteration < 20; ++iteration) {
+    ASSERT_TRUE(target.wait_for_state('S'));
+    ASSERT_EQ(write_path(target.get_path("ctl"), "stop_for 0.001ms"), "ok");
+  }
+  EXPECT_TRUE(target.wait_for_state('S'));
+}
+
 TEST_F(ControlTest, ReleasesOnlyTheCallersLease) {
   const Target target = start_target("sleep");
   const auto apply_commands = [&](std::initializer_list<const char*> commands) {

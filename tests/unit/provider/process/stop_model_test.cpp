@@ -292,6 +292,34 @@ TEST(StopModelTest, PassesStopsToTheSuccessorAndEndsLeases) {
   EXPECT_EQ(transition.entry.holders, (std::vector<StopHolder>{{2, 20, 7, kLeaseExpiry}, {3, 30}}));
 }
 
+TEST(StopModelTest, RestartsLeaseUntilTheStopIsConfirmed) {
+  constexpr Duration kDuration = std::chrono::seconds(5);
+  struct Row {
+    TimePoint expiry;
+    bool is_recorded;
+    StopObservation observation;
+    std::optional<TimePoint> new_expiry;
+  };
+  const StopObservation starved{.state = StopState::kRunning, .has_own_signal = true};
+  StopObservation blocked = starved;
+  blocked.has_uninterruptible_thread = true;
+  for (const Row& row : std::vector<Row>{{kLeaseExpiry, true, starved, kLeaseExpiry},
+                                         {kLeaseExpiry, true, {StopState::kStopped}, kNow + kDuration},
+                                         {kNow, true, {StopState::kStopped}, kNow + kDuration},
+                                         {kNow, true, starved, kNow + kDuration},
+                                         {kNow, true, blocked, std::nullopt},
+                                         {kNow, false, {StopState::kRunning}, std::nullopt}}) {
+    const StopHolder lease{1, 1, 7, row.expiry};
+    const StopTransition transition = compute_stop_transition(
+        {StopPhase::kSignaled, std::vector(row.is_recorded ? 1 : 0, lease)}, row.observation,
+        {.kind = Kind::kHold, .caller = lease, .lease_duration = kDuration, .is_repeated = true}, kNow);
+    EXPECT_EQ(transition.entry.holders,
+              std::vector(row.new_expiry ? 1 : 0, StopHolder{1, 1, 7, row.new_expiry.value_or(kNever)}));
+    EXPECT_EQ(transition.caller_expiry, row.new_expiry.value_or(row.expiry));
+    EXPECT_EQ(transition.signal == StopSignal::kContinue, row.is_recorded && !row.new_expiry);
+  }
+}
+
 TEST(StopModelTest, ReleasesOnlyTheLeaseThatTheCallerIdentifies) {
   const LeaseOwner named = get_lease_owner("name", 5);
   constexpr std::array<LeaseOwner, 1> kOpenOwners = {5};
