@@ -45,7 +45,8 @@ Four clients then made 553 operations in 150 s, 141 of them signals to real rank
 
 ## The same job with one sampler, shared trips and joins through relays
 
-Commit dabdf21; [performance.md](../docs/performance.md#real-ranks-on-1000-machines) has the figures.
+In one run of dabdf21, open plus read took 241 ms at p50 and 355 at p99, against a floor of 31 and 125. (5,120,000 simulated ranks on 32 machines took
+159 ms against 50, on 8b5febc.)
 
 | target | result |
 | --- | --- |

@@ -54,6 +54,35 @@ all. An event now stays only with its ring, and a `poll` shows whether its threa
 mappings of a relative, and a thread from the Python ranges of another, each only as a hint that is checked. That cut `PROCMAP_QUERY` from 22 ms of CPU
 time to 7, and the workers' page reads by about half. The rest is flat: opens 16 ms, reads of memory 25, page faults 12, `status` 11, symbol tables 9, `malloc` 12.
 
+**Profile** of bfa5512c, the mean of five first reads on three loaded cores: 125 ms of CPU time.
+
+| part | ms |
+| --- | --- |
+| Opens, reads and closes of each thread's `status`, `syscall` and `schedstat`, and of `stat` | about 27 |
+| Reads of memory: `mem`, `pagemap` and `process_vm_readv` | about 15 |
+| One pass over the symbol tables, mostly libtorch's | 12 |
+| `malloc` and `free` | 9 |
+| Page faults and `mprotect` | 6 |
+| `PROCMAP_QUERY` | 3 |
+| The rest, in which no function of tgfs exceeds 1.2 ms | 53 |
+
+**Roofline,** estimated from that profile. A sleeping thread needs two opens, three reads and a copy of its stack, about 17 us, or 13 ms for all. The Python
+frames lie in about 8,000 ranges of 1 us each, the processes' own files take 7 ms, and reading the symbols 3. That is 30 ms of CPU time, a quarter of today's. The target allows
+57 ms on three cores. So no physical limit excludes it, but no single item gains the missing 22%.
+
+**Two further designs** ([patch](alternatives/sleep-proof-by-counters.patch) for bfa5512c) took turns for 15 first reads each, on three loaded cores. py-spy took 568-591 ms.
+
+| design | median ms | range | CPU time in ms |
+| --- | --- | --- | --- |
+| Unchanged | 73 | 58-93 | 143 |
+| The open `schedstat` proves that a thread has slept throughout its copy, instead of a second `syscall` and `status` | 63 | 51-90 | 132 |
+| Forked workers have their own hints of Python ranges, one for each thread | 73 | 53-92 | 139 |
+| Both | 65 | 50-88 | 131 |
+
+The first gives 9 times py-spy's speed instead of 8. It is not kept: it replaces the proof of every sleeping thread's stack, and of the pause for
+variables, and would still miss. The wrong guess was that the hints mostly fail. `strace` showed that, but only because it made siblings run at the same time.
+Without it, most workers' main threads miss 5 of their 66 pages.
+
 ## A stop of 512 ranks
 
 | change, on four loaded cores | `stop` | `resume` |
