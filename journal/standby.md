@@ -22,9 +22,21 @@ address: otherwise its waiting writes could follow the successor's. A daemon tha
 Operation numbers get the term's offset too, because event cursors and write records compare them, and two hosts' clocks differ.
 A client names its last term when it connects, so it never returns to an older front end.
 
-No promise needs the old front end to stop. It reaches only nodes that have not seen the successor, and labels the others absent. What
-does not hold while both run is the order between *different* clients of the two. That would need a lease of a majority of the
-nodes, without which a front end refuses every call, which promise 5 forbids for open groups.
+No promise needs the old front end to stop. It reaches only nodes that have not seen the successor, and labels the others absent.
+
+I first believed that the order between *different* clients of the two needs a lease of a majority of the nodes, without which a front end
+refuses every call, which promise 5 forbids. But the promise is about one member, and only one history breaks it: the successor's write returns as
+`unknown` while it is in transit, the old front end's later write takes effect, and then the first one arrives with the higher term.
+
+| option | outcome |
+| --- | --- |
+| The node refuses a write that brings a new term. | Rejected on paper. A delayed heartbeat can bring the term just before it. |
+| The successor waits for all nodes before its first write. | Rejected on paper. One paused node would fail the write everywhere. |
+| **It sends a write only to nodes that have responded in its term, and probes the others meanwhile.** | `WriteFence`. The first write to a node takes two round trips, and none does in term 0. |
+
+The simulator's check compared only the writes of one client. Extended to all, it failed on the old code in the scripted race, and in seed 93 of the random
+test. With the fence, 4,000 seeds with 4,900 takeovers pass. My first probe had the write's operation number, so the ledger answered the write with
+the probe's result; the simulator reported that at once.
 
 ## When to take over
 

@@ -618,7 +618,7 @@ void GroupManager::write_group(GroupHandle handle, WriteRequest request, Callbac
         const auto found = handles_.find(handle);
         const bool is_canceled =
             found != handles_.end() && found->second.cancellation_count != cancellation_count;
-        start_write(coordinator_, membership, std::move(write),
+        start_write(coordinator_, write_fence_, membership, std::move(write),
                     is_canceled ? coordinator_.compute_deadlines({}) : deadlines,
                     [this, leave_queue, leave_window, format, on_done](uint64_t operation,
                                                                        const Accounting& accounting) {

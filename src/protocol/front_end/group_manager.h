@@ -13,6 +13,7 @@
 #include "protocol/front_end/open_operation.h"
 #include "protocol/front_end/operation_queue.h"
 #include "protocol/front_end/path_lookup.h"
+#include "protocol/front_end/write_fence.h"
 #include "protocol/front_end/write_window.h"
 
 namespace tgfs {
@@ -154,6 +155,7 @@ class GroupManager final : public GroupService {
   SharedTrips<Report> shared_reads_;
   OperationQueues queues_;
   WriteWindow write_window_;
+  WriteFence write_fence_{coordinator_};
   FirstReads first_reads_;
   std::map<GroupHandle, OpenHandle> handles_;
   std::map<GroupHandle, EventSubscription> subscriptions_;

@@ -328,8 +328,9 @@ void start_read(Coordinator& coordinator, ReadResources& resources, ReadParamete
       ->send_request();
 }
 
-void start_write(Coordinator& coordinator, const std::shared_ptr<const Membership>& membership,
-                 WriteOperation operation, const Deadlines& deadlines, WriteHandler on_done) {
+void start_write(Coordinator& coordinator, WriteFence& fence,
+                 const std::shared_ptr<const Membership>& membership, WriteOperation operation,
+                 const Deadlines& deadlines, WriteHandler on_done) {
   const uint64_t number = coordinator.begin_operation();
   const WriteRequest& request = operation.request;
   const bool follows_effect = request.is_continuation &&
@@ -352,12 +353,12 @@ void start_write(Coordinator& coordinator, const std::shared_ptr<const Membershi
     if (status) return on_done(number, accounting);
     on_done(number, account(make_violated_coverage(membership->nodes, status.error())));
   };
-  coordinator.start_exchange({.operation_number = number,
-                              .body = std::move(operation),
-                              .targets = membership->nodes,
-                              .arguments = membership->selections,
-                              .deadlines = deadlines,
-                              .on_done = std::move(finish_write)});
+  fence.start_exchange({.operation_number = number,
+                        .body = std::move(operation),
+                        .targets = membership->nodes,
+                        .arguments = membership->selections,
+                        .deadlines = deadlines,
+                        .on_done = std::move(finish_write)});
 }
 
 }  // namespace tgfs

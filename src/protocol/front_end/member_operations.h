@@ -8,6 +8,7 @@
 #include "protocol/front_end/group_service.h"
 #include "protocol/front_end/membership.h"
 #include "protocol/front_end/read_result.h"
+#include "protocol/front_end/write_fence.h"
 #include "protocol/overlay/coordinator.h"
 
 namespace tgfs {
@@ -40,7 +41,8 @@ using WriteHandler = std::function<void(uint64_t operation, const Accounting& ac
 
 void start_read(Coordinator& coordinator, ReadResources& resources, ReadParameters parameters,
                 ReadHandler on_done);
-void start_write(Coordinator& coordinator, const std::shared_ptr<const Membership>& membership,
-                 WriteOperation operation, const Deadlines& deadlines, WriteHandler on_done);
+void start_write(Coordinator& coordinator, WriteFence& fence,
+                 const std::shared_ptr<const Membership>& membership, WriteOperation operation,
+                 const Deadlines& deadlines, WriteHandler on_done);
 
 }  // namespace tgfs

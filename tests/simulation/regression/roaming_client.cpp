@@ -27,7 +27,8 @@ void RoamingHistory::check_effect(Scheduler& scheduler, const ModelProcess& proc
   scheduler.check(write.member_ranks.contains(process.rank), "promise 3: rank {} is no member of write {}",
                   process.rank, index);
   for (const auto& [applied_index, step] : process.writes) {
-    scheduler.check(applied_index < index || writes[applied_index].client != write.client,
+    scheduler.check(applied_index < index || (writes[applied_index].client != write.client &&
+                                              applied_index < write.first_later_write),
                     "promise 4: rank {} applied write {} after write {}", process.rank, index, applied_index);
   }
 }
@@ -106,6 +107,7 @@ void RoamingClient::send_write(bool is_recovery) {
                          is_recovery ? ", as a recovery" : "");
   const auto on_report = [this, index, is_recovery](const Result<Report>& report) {
     pending_write_.reset();
+    history_.writes[index].first_later_write = history_.writes.size();
     if (!scheduler_.check(report.has_value(), "promise 5: write {} has no report", index)) return;
     for (const auto& [outcome, ranks] : check_accounting(*report)) {
       history_.counts[(is_recovery ? "recovered_" : "") + outcome] += ranks.size();

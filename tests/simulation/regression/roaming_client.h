@@ -16,6 +16,7 @@ struct RoamingHistory {
     const RoamingClient* client = nullptr;
     std::set<uint32_t> member_ranks;
     std::set<uint32_t> failed_ranks;
+    OperationIndex first_later_write = SIZE_MAX;  // The first one that was issued after this one's return.
   };
 
   // Checks the write `index`, which is about to take effect.

@@ -146,6 +146,30 @@ TEST(StandbyTest, StandbyThatIsCutOffLeavesAHealthyPrimaryAlone) {
   }
 }
 
+// The last node hears only the old front end, until the successor's write has returned and the old front
+// end's later one has taken effect.
+TEST(StandbyTest, ReturnedWriteOfTheSuccessorNeverFollowsALaterOneOfTheOldFrontEnd) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    StandbyRun run(seed, /*is_tracing=*/false);
+    RoamingClient& old_client = run.add_client();
+    RoamingClient& new_client = run.add_client();
+    ASSERT_TRUE(run.run_call(old_client, 0, &RoamingClient::open_group));
+    ASSERT_TRUE(run.run_call(new_client, 0, &RoamingClient::open_group));
+    run.scheduler.run_for(1s);
+    const HostIndex last_host = run.cluster.get_host_count() - 1;
+    run.cluster.get_network().isolate_hosts({run.pair.get_host(0), last_host}, 15s);
+    ASSERT_TRUE(run.scheduler.run_until([&] { return run.pair.get_incumbent(1).is_serving(); }, 8s));
+    EXPECT_FALSE(run.run_call(new_client, 1, &RoamingClient::write_group));
+    EXPECT_FALSE(run.run_call(old_client, 0, &RoamingClient::write_group));
+    const Model& model = run.cluster.get_model();
+    const uint32_t last_rank = run.cluster.get_options().model.rank_count - 1;
+    EXPECT_TRUE(model.get_latest_process(0).writes.contains(0)) << "seed " << seed;
+    EXPECT_TRUE(model.get_latest_process(last_rank).writes.contains(1)) << "seed " << seed;
+    run.scheduler.run_for(30s);
+    EXPECT_EQ(run.scheduler.get_violation().value_or(""), "") << "seed " << seed;
+  }
+}
+
 TEST(StandbyTest, SupervisorReplacesACrashedFrontEndWithoutATakeover) {
   StandbyRun run(/*seed=*/1, /*is_tracing=*/false);
   run.pair.get_incumbent(0).process.pause();
