@@ -28,6 +28,9 @@ after some hours.
 The client's side now converts. Each heartbeat of the gateway gives a lower bound of its clock, which decays by 1/1000 for drift. A call's
 deadline on the front end thus precedes the client's by the return trip, and no delay of a request extends it.
 
+A client used to await a response that was still arriving, so a slow link made a call late without a bound. Now only a client on the front end's
+host does, where the rest is a copy. Reserving a part of the timeout for the transfer would label slow members absent on fast links too.
+
 A remote client sends its own process session with each open, because the front end sees only the gateway's. So `results/last` and the turns in
 the queues work as for a local one.
 

@@ -133,14 +133,17 @@ void Channel::advance() {
   const size_t missing_size = input_.payload ? input_.payload->size() : 0;
   if (!close_cause_ && !receive_input()) replace_stream();
   flush_output();
-  // So does one that is still arriving: the front end has met the deadline, and only the transfer remains.
-  if (input_.payload && calls_.contains(input_.header.call) &&
+  // So does one that a front end of this host is copying, which only a lack of CPU time can delay.
+  if (!is_remote_ && !is_forwarded_ && input_.payload && calls_.contains(input_.header.call) &&
       (input_.header.call != receiving_call || input_.payload->size() != missing_size))
     set_expiry(input_.header.call,
                std::max(calls_.at(input_.header.call).expiry, Clock::now() + kDeadlineTolerance));
   while (get_wakeup() <= now) {
     const CallId id = expiries_.begin()->second;
-    abandon_call(id, {ETIMEDOUT, fmt::format("the front end did not answer within the timeout of {}",
+    const bool is_arriving = input_.payload && input_.header.call == id;
+    abandon_call(id, {ETIMEDOUT, fmt::format("{} within the timeout of {}",
+                                             is_arriving ? "only a part of the response arrived"
+                                                         : "the front end did not answer",
                                              format_duration(calls_.at(id).options.timeout))});
   }
 }
@@ -247,6 +250,7 @@ void Channel::deliver_response() {
     if (!reply || reply->index() == 0) return close(reply ? std::get<Error>(*reply) : reply.error());
     lineage_id_ = std::get<1>(*reply).lineage_id;
     term_ = std::get<1>(*reply).term;
+    is_forwarded_ = std::get<1>(*reply).is_forwarded;
   } else if (id == kBarrierCall) {
     on_barrier_();
     post_request(decode_value<BarrierRequest>(input.body).value_or(BarrierRequest{}));

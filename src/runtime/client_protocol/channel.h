@@ -127,6 +127,7 @@ class Channel {
   Connector reconnect_;
   bool is_mount_;
   bool is_remote_ = false;
+  bool is_forwarded_ = false;  // As in HelloRequest::Reply.
   std::optional<uint32_t> lineage_id_;
   uint64_t term_ = 0;
   std::optional<Error> close_cause_;

@@ -33,7 +33,8 @@ struct HelloRequest {
   struct Reply {
     uint32_t lineage_id = 0;
     uint64_t term = 0;
-    TGFS_FIELDS(lineage_id, term)
+    bool is_forwarded = false;  // Through a standby.
+    TGFS_FIELDS(lineage_id, term, is_forwarded)
   };
 };
 

@@ -206,7 +206,8 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::He
   // client's earlier ones.
   const bool is_superseded = is_same_lineage && request.term > context_.session.get_term();
   if ((is_mount_ || is_same_lineage) && !is_superseded)
-    return send_reply(call, protocol::HelloRequest::Reply{lineage_id, context_.session.get_term()});
+    return send_reply(call,
+                      protocol::HelloRequest::Reply{lineage_id, context_.session.get_term(), is_remote_});
   stream_.ignore_requests();
   send_status(call,
               make_error(ENOTCONN, "{}",

@@ -212,6 +212,29 @@ TEST_F(RemoteFileTest, LateResponseDoesNotCompleteTheNextCall) {
   EXPECT_NE(content_.value(), "late");
 }
 
+// The parameter says whether a standby forwards the connection. Otherwise, it leads through a tunnel.
+class SlowLinkTest : public RemoteFileTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Routes, SlowLinkTest, testing::Bool());
+
+TEST_P(SlowLinkTest, ResponseThatIsStillArrivingDoesNotExtendTheDeadline) {
+  send_bytes(encode_response(HelloRequest::Reply{.is_forwarded = GetParam()}));
+  if (!GetParam()) channel_.mark_as_remote();
+  open_file("jobs/sim/@all:timeout=1ms/stack");
+  start_read();
+  const TimePoint expiry = channel_.get_wakeup();
+  const std::string response = encode_response(ReadRequest::Reply{}, std::string(100, 'x'));
+  size_t sent_size = response.size() - 100;
+  send_bytes(response.substr(0, sent_size));
+  for (bool has_expired = false; !has_expired; ::poll(nullptr, 0, 10)) {
+    has_expired = Clock::now() >= expiry;
+    send_bytes(response.substr(sent_size++, 1));
+  }
+  EXPECT_EQ(content_, "ETIMEDOUT");
+  start_read();
+  send_bytes(response.substr(sent_size) + encode_response(ReadRequest::Reply{}, "current"));
+  EXPECT_THAT(content_.value(), testing::AnyOf("current", "ETIMEDOUT"));
+}
+
 TEST_F(RemoteFileTest, ReadThatEndsEachFrontEndIsNotRepeatedForEver) {
   open_file("jobs/sim/@all:timeout=1h/stack");
   start_read();
