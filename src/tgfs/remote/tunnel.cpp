@@ -124,6 +124,8 @@ class Tunnel {
     if (active_ && !active_->link->is_congested()) send_status();
     if (active_ && active_->link->get_silence() < kSilenceTimeout) {
       contact_time_ = now;
+      timer_->set_expiry(now +
+                         std::min(kLinkHeartbeatInterval, kSilenceTimeout - active_->link->get_silence()));
       for (Route& route : routes_) route.forget_attempts();
       return;
     }
