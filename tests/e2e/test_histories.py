@@ -21,9 +21,7 @@ def check_history(*arguments):
 def test_promises_hold_under_faults(scenario, tmp_path):
     if scenario in ("network", "real_processes", "standby") and not can_create_hosts():
         pytest.skip("creating hosts needs root and Linux namespaces")
-    # A takeover can take 12 s if the top-level relays have failed too.
-    timeouts = (30 if scenario == "standby" else 5, 0.3)
-    check_history("run", scenario, "--duration", 8, "--timeouts", *timeouts, "--output-directory", tmp_path)
+    check_history("run", scenario, "--duration", 8, "--timeouts", 5, 0.3, "--output-directory", tmp_path)
 
 
 @pytest.mark.parametrize("scenario", ["daemons", "network"])

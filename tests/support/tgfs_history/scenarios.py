@@ -53,9 +53,11 @@ def record_scenario(scenario: str, options: RecorderOptions) -> None:
         if scenario in ("relays", "front_ends", "standby"):
             roles = [role for role in roles if role in ("relay", SUPERVISED_ROLE)]
         _wait_until_complete(session)
-        with run_clients(options) as is_running:
-            faults = FaultInjector(system, roles, options.seed, options.duration_s / 2).run_while(is_running)
-        (directory / FAULTS_FILE_NAME).write_text(json.dumps([vars(fault) for fault in faults]))
-        _wait_until_complete(session)
+        with system.hold_stops() if isinstance(system, StandbySystem) else contextlib.nullcontext():
+            injector = FaultInjector(system, roles, options.seed, options.duration_s / 2)
+            with run_clients(options) as is_running:
+                faults = injector.run_while(is_running)
+            (directory / FAULTS_FILE_NAME).write_text(json.dumps([vars(fault) for fault in faults]))
+            _wait_until_complete(session)
         if isinstance(system, HostSystem):
             (directory / SIGNAL_COUNTS_FILE_NAME).write_text(json.dumps(system.collect_signal_counts()))

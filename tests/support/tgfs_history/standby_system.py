@@ -1,17 +1,20 @@
 """The hosts of HostSystem with real processes, and a standby on a further host, which has the clients."""
 
 import contextlib
+import os
 import random
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
 from tgfs_history.events import SUPERVISED_ROLE
-from tgfs_history.host_system import FRONT_END_ADDRESS, HostSystem
+from tgfs_history.host_system import FRONT_END_ADDRESS, NODE_COUNT, HostSystem
+from tgfs_history.interfaces import LibraryInterface
 from tgfs_testing import Session, wait_until
 from tgfs_testing.standby import get_counter, wait_until_protected
 
 STANDBY_ADDRESS = "192.0.2.22:7000"
+STOPPED_RANKS, LEASED_RANKS = {0, 1}, {2, 3}
 CUT_RULES = (
     "table inet cut { chain input { type filter hook input priority 0; iif != lo drop; }; "
     "chain output { type filter hook output priority 0; oif != lo drop; }; }"
@@ -45,6 +48,36 @@ class StandbySystem(HostSystem):
         command = ["tgfsd", "--role", "front_end", "--restart", "--fan-out", 2, "--key-file", self._key_file]
         self._pids[host] = self._start_process(host, host, *command, *options)
         wait_until_protected(session)
+
+    def _wait_for_stopped_ranks(self, expected_ranks: set[int]) -> None:
+        def list_stopped_ranks() -> set[int]:
+            return {
+                rank
+                for rank, pid in enumerate(self._rank_pids)
+                if "T" in self._run_command(f"sim{rank % NODE_COUNT}", "ps", "-o", "state=", pid)
+            }
+
+        wait_until(lambda: list_stopped_ranks() == expected_ranks, f"the stopped ranks {expected_ranks}")
+
+    @contextlib.contextmanager
+    def hold_stops(self) -> Iterator[None]:
+        """Some ranks must stay stopped throughout the block, and their holders must then still work."""
+
+        def get_control_path(ranks: set[int]) -> str:
+            return f"jobs/sim/@{','.join(map(str, ranks))}:timeout=60s/ctl"
+
+        with (
+            LibraryInterface(self.session.session_directory) as session,
+            session.open(get_control_path(LEASED_RANKS), os.O_RDWR) as owner,
+        ):
+            owner.write("stop_for 1h")
+            self.session.run("write", get_control_path(STOPPED_RANKS), "stop")
+            yield
+            self._wait_for_stopped_ranks(STOPPED_RANKS | LEASED_RANKS)
+            owner.write("release")
+            self._wait_for_stopped_ranks(STOPPED_RANKS)
+            self.session.run("write", get_control_path(STOPPED_RANKS), "resume")
+            self._wait_for_stopped_ranks(set())
 
     @contextlib.contextmanager
     def inject_fault(self, kind: str, name: str, generator: random.Random) -> Iterator[None]:
