@@ -85,3 +85,13 @@ before and after those two changes.
 
 Under srun, the launcher sends every agent the addresses of the first 32 relays that are ready; all 516 would be 165 MB through
 srun at 16,000 hosts. Each host still fetches the key from the front end. That launch was run only on six hosts.
+
+## Lost joins
+
+One of four launches of 32,768 nodes on 32 machines took 15 s instead of 3.5: 260 nodes of five machines joined 12 s after the others, by the fallback. Relays keep
+nothing about a join, and the first plans move them. So a batch is lost if a link above a relay closes while it is in transit. The log had no entry for that; we inferred
+it from the late nodes, which were runs of neighbors below different relays.
+
+A daemon now repeats its join through the same relay at each attempt, first after 0.25 s. That costs no handshake, unlike the short fallback above, and the front end
+already accepted duplicates. Only the first join offers its link to the relay, which would otherwise close it as unused 11 s later. Having each relay keep and resend its
+batches would be exact, but needs state for each join at each level.

@@ -240,6 +240,9 @@ void ChildDaemon::try_join() {
                                                                   : choose_join_address());
     join_link_age_ = {};
     send_join();
+  } else if (join_link_ != kNoLink && is_joining_through_relay_) {
+    // A join is lost if a link above the relay closes, as when a new plan moves that relay during the launch.
+    send_join();
   }
   // The longest interval differs between daemons, which spreads their attempts.
   const Duration shortest = timing.rejoin_timeout / 32;
@@ -265,8 +268,10 @@ void ChildDaemon::send_join() {
                   plan_,
                   {},
                   session_.front_end_address};
+  // A repeated join can arrive when the relay already uses the link, and must not offer it again.
+  const bool offers_link = should_keep_join_link() && join_link_age_ == Duration{};
   send_message(environment_, join_link_,
-               is_joining_through_relay_ ? Message(JoinBatch{{join}, should_keep_join_link()}) : join);
+               is_joining_through_relay_ ? Message(JoinBatch{{join}, offers_link}) : join);
 }
 
 void ChildDaemon::close_join_link() {

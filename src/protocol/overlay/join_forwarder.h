@@ -7,7 +7,7 @@
 
 namespace tgfs {
 
-// It keeps nothing about a join that it has sent. A daemon whose join is lost joins the front end directly.
+// It keeps nothing about a join that it has sent. A daemon repeats its join until it has a reply.
 class JoinForwarder {
  public:
   explicit JoinForwarder(Environment& environment) : environment_(environment) {}

@@ -92,6 +92,18 @@ TEST_F(JoinTest, NodesWhoseJoinsAHungRelayLosesAreUpWithin15Seconds) {
   EXPECT_EQ(count_up_nodes(), 8);
 }
 
+TEST_F(JoinTest, JoinThatIsLostAboveItsRelayIsRepeatedThroughThatRelay) {
+  cluster_.get_daemon(kUpperRelay).pause();
+  start_nodes();
+  scheduler_.run_for(100ms);
+  ASSERT_EQ(list_joined_nodes(), "sim[4-7]");
+  cluster_.get_daemon(kFrontEndHost).take_usage();
+  cluster_.crash_daemon(kUpperRelay);
+  scheduler_.run_for(2s);
+  EXPECT_EQ(count_up_nodes(), 8);
+  EXPECT_EQ(cluster_.get_daemon(kFrontEndHost).take_usage().accepted_link_count, 0);
+}
+
 TEST_F(JoinTest, DaemonJoinsDirectlyIfARelayOnTheWayFails) {
   cluster_.get_daemon(kUpperRelay).pause();
   cluster_.crash_daemon(kLeafRelay + 2);
@@ -100,8 +112,15 @@ TEST_F(JoinTest, DaemonJoinsDirectlyIfARelayOnTheWayFails) {
   EXPECT_EQ(list_joined_nodes(), "sim[4-7]");
   // Until the paused relay is suspect, one below it may be chosen to adopt a node of the crashed relay.
   scheduler_.run_for(3s);
-  EXPECT_EQ(count_up_nodes(), 4);
-  scheduler_.run_for(Timing{}.relayed_join_timeout + Timing{}.rejoin_timeout);
+  EXPECT_EQ(count_up_nodes(), 8);
+}
+
+TEST_F(JoinTest, DaemonJoinsDirectlyIfItsOwnRelayHangs) {
+  cluster_.get_daemon(kLeafRelay).pause();
+  start_nodes();
+  scheduler_.run_for(Timing{}.relayed_join_timeout);
+  EXPECT_EQ(list_joined_nodes(), "sim[2-7]");
+  scheduler_.run_for(4s);
   EXPECT_EQ(count_up_nodes(), 8);
 }
 
