@@ -265,6 +265,27 @@ def test_only_a_measured_stall_excuses_a_skipped_node(history, expect_complete):
     assert any(item.promise == "liveness" for item in check_history(history, 0, expect_complete))
 
 
+@pytest.mark.parametrize(
+    ("target", "offset_s", "message", "is_explained"),
+    [
+        ("sim1", 0, "the node server missed or refused the open of this file", True),
+        ("sim1", 0, "the node server restarted after the group was opened", False),
+        ("sim1", -50, "the node server missed or refused the open of this file", False),
+        ("sim1", 50, "the node server missed or refused the open of this file", False),
+        ("sim2", 0, "the node server missed or refused the open of this file", False),
+    ],
+)
+def test_only_a_fault_during_its_open_excuses_a_stale_file(history, target, offset_s, message, is_explained):
+    history.add_event("select", "named", selection="0-7", members="0-7").descriptor = ""
+    file_open = history.open_group("named")
+    read = history.read_sum("named", 21, ok="0-6", failed="7")
+    file_open.descriptor = read.descriptor = "file"
+    read.report["errors"][0] |= {"error": "ESTALE", "message": message}
+    history.faults = [Fault("pause", "node", target, file_open.start + offset_s, file_open.end + offset_s)]
+    expected = [] if is_explained else ["liveness"]
+    assert [violation.promise for violation in check_history(history)] == expected
+
+
 @pytest.mark.parametrize(("kind", "is_explained"), [("kill", True), ("pause", False), ("cut_both", False)])
 def test_only_the_end_of_a_front_end_loses_a_write(history, kind, is_explained):
     write = history.write_mark("a", 1, ok="", unknown="0-7")
