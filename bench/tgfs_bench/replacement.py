@@ -7,6 +7,8 @@ import shutil
 import signal
 import subprocess
 import time
+from collections.abc import Iterator
+from pathlib import Path
 
 from tgfs_bench.timed_client import TimedClient, summarize_latencies
 from tgfs_testing import GroupFile, Json, Session, wait_until
@@ -14,6 +16,26 @@ from tgfs_testing.session import is_process_alive
 from tgfs_testing.standby import find_front_end_processes, signal_processes, start_standby
 
 MIN_UPTIME_S = 0.2  # A supervisor delays the successor of a front end that has only just started.
+READER_COUNT = 4
+
+
+@contextlib.contextmanager
+def _run_readers(path: Path) -> Iterator[None]:
+    """The load during a fault: other clients open and read the group without a pause."""
+    command = ["sh", "-c", 'while cat "$0"; do :; done', str(path)]
+    readers = [
+        subprocess.Popen(command, stdout=subprocess.DEVNULL, start_new_session=True)
+        for _ in range(READER_COUNT)
+    ]
+    try:
+        time.sleep(MIN_UPTIME_S)
+        yield
+        assert all(reader.poll() is None for reader in readers), "a read of the load has failed"
+    finally:
+        for reader in readers:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(reader.pid, signal.SIGKILL)
+            reader.wait()
 
 
 def measure_front_end_faults(client: TimedClient, arguments: argparse.Namespace) -> Json:
@@ -21,13 +43,13 @@ def measure_front_end_faults(client: TimedClient, arguments: argparse.Namespace)
     figures = {"healthy": client.sample_reads(arguments.samples)}
     for name, signal_number in (("kill", signal.SIGKILL), ("pause", signal.SIGSTOP)):
         latencies_s = []
-        for _ in range(arguments.samples):
+        for _ in range(arguments.faults):
             client.step()
             client.cluster.wait_until_healthy()
             [front_end] = client.cluster.get_daemons("front_end")
-            time.sleep(MIN_UPTIME_S)
-            os.kill(front_end.pid, signal_number)
-            latencies_s.append(client.time_read())
+            with _run_readers(client.cluster.mount / client.path):
+                os.kill(front_end.pid, signal_number)
+                latencies_s.append(client.time_read())
         figures[name] = summarize_latencies(latencies_s)
     return figures
 
@@ -45,12 +67,13 @@ def _time_takeover(client: TimedClient, primary: Session, standby: Session, faul
         standby.run("write", f"jobs/{client.model.name}/@all/ctl", "step")
         client.model.step()
         processes = find_front_end_processes(primary)
-        if fault == "lost_host":
-            _drop_packets(primary)
-        start = time.perf_counter()
-        signal_processes(processes, signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
-        data = data_file.read_bytes()
-        elapsed_s = time.perf_counter() - start
+        with _run_readers(standby.mount / path):
+            if fault == "lost_host":
+                _drop_packets(primary)
+            start = time.perf_counter()
+            signal_processes(processes, signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
+            data = data_file.read_bytes()
+            elapsed_s = time.perf_counter() - start
     signal_processes(processes, signal.SIGKILL)
     client.check_result(data)
     return elapsed_s
@@ -69,15 +92,15 @@ def measure_takeovers(client: TimedClient, arguments: argparse.Namespace) -> Jso
     primary: Session = client.cluster
     with contextlib.ExitStack() as stack:
         for _ in range(3):
-            figures["no_standby"].append(client.sample_reads(10, includes_open=True))
+            figures["no_standby"].append(client.sample_reads(arguments.samples, includes_open=True))
             with contextlib.closing(Session()) as standby:
                 start_standby(standby, primary)
-                figures["standby"].append(client.sample_reads(10, includes_open=True))
+                figures["standby"].append(client.sample_reads(arguments.samples, includes_open=True))
                 own_mount, primary.mount = primary.mount, standby.mount
-                figures["forwarded"].append(client.sample_reads(10, includes_open=True))
+                figures["forwarded"].append(client.sample_reads(arguments.samples, includes_open=True))
                 primary.mount = own_mount
                 _end_standby(standby)
-        for fault in list(latencies_s) * arguments.samples:
+        for fault in list(latencies_s) * arguments.faults:
             standby = stack.enter_context(contextlib.closing(Session()))
             start_standby(standby, primary)
             latencies_s[fault].append(_time_takeover(client, primary, standby, fault))
@@ -85,4 +108,4 @@ def measure_takeovers(client: TimedClient, arguments: argparse.Namespace) -> Jso
             if primary is not client.cluster:
                 shutil.rmtree(primary.session_directory)
             primary = standby
-    return figures | {fault: summarize_latencies(values) for fault, values in latencies_s.items()}
+    return figures | {fault: summarize_latencies(values) for fault, values in latencies_s.items() if values}
