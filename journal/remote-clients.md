@@ -17,7 +17,8 @@ tunnel takes a new ID there, the gateway resets the stream, and `Channel` restor
 
 After 1.5 s of silence the tunnel dials again, but keeps the old link until the new one has responded. A slow link therefore costs a login, and no data.
 After a kill of ssh, a read on an open descriptor took 0.15-0.16 s (three runs, in namespaces of one loaded host). After the loss of the front end's host it took 4.95-4.97 s, as
-long as for a client that was connected to the standby already.
+long as for a client that was connected to the standby already. That was the takeover after a cut of only the host's input, which
+[standby.md](standby.md) has fixed.
 
 ## Deadlines
 
@@ -52,4 +53,3 @@ content fetches 8 MiB, as the mount's does, which saves `read` seven.
 ## Left
 
 - The first read could follow the open without waiting for its response, which would save `tgfs stacks` two more round trips.
-- If the client went through a standby and that host is lost, its files are `ESTALE`: the same front end still holds them for the old gateway.

@@ -57,8 +57,19 @@ Now a reserve from anywhere in the tree is asked if no witness answers. Below a 
 A standby forwards its host's connections to the primary, and a front end that steps down becomes the standby. So the session socket
 works on both hosts at all times, and a takeover is an ordinary reconnection. `--connect` needs no notion of an active host.
 
-Next steps: a forwarded connection should resume after a broken link, as `src/tgfs/remote/stream_set.h` does for ssh, which would then serve both.
-It should also carry its client's process session, for `results/last`.
+A crash of the standby, or a break of its link, used to close its clients' files, although the front end was healthy.
+
+| option | outcome |
+| --- | --- |
+| Resume the byte stream, as the tunnel does for ssh. | Rejected on paper. The offsets die with the standby's process. |
+| The new connection takes the old one's file objects. | Rejected on paper. After a lost response, their state is ahead of the client's. |
+| **The front end keeps the old connection for 10 minutes, and the client restores its files as at a successor.** | A random key in the first request names the old connection, which then runs no further request. This also serves a remote client that changes its gateway. |
+
+A writable exported file is not taken over, because its old object could continue a commit beside the new one.
+
+Left: a forwarded connection should carry its client's process session, for `results/last`. And a primary that is started again without its journal,
+before the standby has taken over, begins a new lineage, whose first heartbeat makes the nodes release all groups. It would have to wait for
+the standby's subscription before it contacts a daemon.
 
 ## What the tests found
 

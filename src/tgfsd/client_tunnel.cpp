@@ -13,6 +13,8 @@ namespace {
 // Bounds the memory of a client that does not read, and the delay of the other frames on the link.
 constexpr uint64_t kWindowBytes = 1 << 20;
 constexpr size_t kChunkBytes = 64 << 10;
+// As long as a gateway waits for its tunnel.
+constexpr Duration kSuspensionDuration = std::chrono::minutes(10);
 
 enum class FrameKind : uint8_t { kOpen, kData, kAcknowledgment, kClose };
 
@@ -55,6 +57,21 @@ void ClientTunnel::handle_frame(std::string_view bytes) {
   stream.unacknowledged_size -= std::min(stream.unacknowledged_size, frame->acknowledged_size);
   stream.has_peer_closed |= frame->kind == FrameKind::kClose;
   write_socket(frame->stream);
+}
+
+void ClientTunnel::suspend_streams() {
+  for (auto& [id, stream] : streams_) {
+    stream.watch.reset();
+    if (!stream.has_peer_closed)
+      suspended_sockets_.emplace(Clock::now() + kSuspensionDuration, std::move(stream.socket));
+  }
+  close_streams();
+  close_expired_sockets();
+}
+
+void ClientTunnel::close_expired_sockets() {
+  suspended_sockets_.erase(suspended_sockets_.begin(), suspended_sockets_.upper_bound(Clock::now()));
+  close_timer_->set_expiry(suspended_sockets_.empty() ? kNever : suspended_sockets_.begin()->first);
 }
 
 void ClientTunnel::flush_streams() {

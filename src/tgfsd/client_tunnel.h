@@ -26,6 +26,8 @@ class ClientTunnel {
   void flush_streams();
   // The link has ended. Each client connects again, and restores its files.
   void close_streams() { streams_.clear(); }
+  // The same for the primary's side, whose connections keep the files for a while.
+  void suspend_streams();
 
  private:
   struct Stream {
@@ -38,6 +40,7 @@ class ClientTunnel {
   };
 
   void add_stream(uint64_t id, FileDescriptor socket);
+  void close_expired_sockets();
   // Both may erase the stream.
   void read_socket(uint64_t id);
   void write_socket(uint64_t id);
@@ -47,6 +50,8 @@ class ClientTunnel {
   Connector connect_;
   std::map<uint64_t, Stream> streams_;
   uint64_t last_id_ = 0;
+  std::multimap<TimePoint, FileDescriptor> suspended_sockets_;  // By the time of their close.
+  std::unique_ptr<Timer> close_timer_ = loop_.create_timer([this] { close_expired_sockets(); });
 };
 
 }  // namespace tgfs

@@ -127,7 +127,7 @@ Status serve_clients(DaemonRuntime& runtime, FrontEnd& front_end, const SessionD
   ClientTunnel tunnel(runtime.get_loop(), std::bind_front(&Replicator::send_client_data, &replicator),
                       [&remote_server] { return remote_server->connect_remote_client(); });
   replicator.set_client_handlers({std::bind_front(&ClientTunnel::handle_frame, &tunnel),
-                                  std::bind_front(&ClientTunnel::close_streams, &tunnel)});
+                                  std::bind_front(&ClientTunnel::suspend_streams, &tunnel)});
   const auto finish_shutdown = [&] {
     tunnel.flush_streams();
     replicator.dismiss_standby();

@@ -77,6 +77,52 @@ def test_open_files_groups_leases_and_events_survive_the_primary(cluster, standb
     )
 
 
+def test_open_files_groups_leases_and_events_survive_a_crash_of_the_standby(cluster, standby):
+    def crash_standby():
+        process = wait_until(lambda: find_front_end_processes(standby)[1:], "the standby")[0]
+        process.kill()
+        wait_until(lambda: not process.is_running(), "the standby's exit")
+
+    stacks = standby.open_group(cluster.get_job_path("stack", timeout=TIMEOUT))
+    with tgfs.Session(standby.session_directory) as client, client.create_group("jobs/sim/@4-5") as pair:
+        events = client.open("jobs/sim/@all/events", timeout=TIMEOUT)
+        owner = client.open("jobs/sim/@0-3/ctl", os.O_RDWR, timeout=TIMEOUT)
+        closed_file = client.open("jobs/sim/@6/stack", timeout=TIMEOUT)
+        owner.write("stop_for 10m")
+        crash_standby()
+        closed_file.close()
+        assert [(event.kind, event.members) for event in events.read().events] == [("stopped", {0, 1, 2, 3})]
+        crash_standby()
+        assert owner.write("release").is_complete
+        assert [(event.kind, event.members) for event in events.read().events] == [
+            ("continued", {0, 1, 2, 3})
+        ]
+        assert client.read(f"{pair}/@all/stack").members.ok == {4, 5}
+    cluster.model.check_stacks(stacks.read_json())
+    stacks.close()
+    wait_until(lambda: get_counter(cluster, "open_groups") == 0, "the release of every group")
+    assert get_counter(cluster, "takeovers") == 0
+
+
+def test_writes_take_effect_once_across_crashes_of_the_standby(cluster, standby):
+    control = standby.open_group(cluster.get_job_path("ctl", ranks="0", timeout=TIMEOUT), is_writable=True)
+    reports = []
+
+    def write_marks(first_index):
+        for index in range(first_index, first_index + 100):
+            reports.append(control.write_command(f"mark {index}")["members"])
+
+    with ThreadPoolExecutor(1) as executor:
+        for first_index in range(0, 300, 100):
+            writes = executor.submit(write_marks, first_index)
+            wait_until(lambda: len(reports) > first_index, "a write")  # noqa: B023
+            wait_until(lambda: find_front_end_processes(standby)[1:], "the standby")[0].kill()
+            writes.result()
+    assert not any(members["unknown"] for members in reports)
+    expected = "".join(f"mark {index}\n" for index, members in enumerate(reports) if members["ok"])
+    assert (cluster.mount / "jobs/sim/0/history").read_text() == expected
+
+
 def test_old_primary_returns_as_the_standby_and_repeats_no_write(cluster, standby):
     old_control = cluster.open_job_file("ctl", timeout=TIMEOUT)
     control = standby.open_group(cluster.get_job_path("ctl", timeout=TIMEOUT), is_writable=True)

@@ -153,7 +153,18 @@ Result<GroupHandle> GroupManager::restore_group(std::string_view bytes, const Gr
   if (!path) return forward_error(path);
   path->options = options;
   const GroupHandle id = checkpoint->handle;
-  if (checkpoint->lineage_id != coordinator_.get_session().lineage_id || unclaimed_handles_.erase(id) == 0)
+  const bool is_same_lineage = checkpoint->lineage_id == coordinator_.get_session().lineage_id;
+  if (const auto found = handles_.find(id);
+      is_same_lineage && found != handles_.end() && std::exchange(found->second.may_be_restored, false)) {
+    OpenHandle& handle = found->second;
+    ++handle.owner_count;
+    handle.is_restored = true;
+    handle.has_abandoned_reads = std::make_shared<bool>(false);
+    first_reads_.discard_stored_read(id);
+    if (auto events = subscriptions_.extract(id)) events.mapped().cancel_read();
+    return id;
+  }
+  if (!is_same_lineage || unclaimed_handles_.erase(id) == 0)
     return make_error(ESTALE,
                       "the nodes have released the group since its front end was lost; open it again");
   OpenHandle& handle = handles_.at(id);

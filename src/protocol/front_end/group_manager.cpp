@@ -417,6 +417,8 @@ Result<GroupHandle> GroupManager::add_handle(OpenHandle handle, MemoryUse use) {
 }
 
 void GroupManager::close_group(GroupHandle handle) {
+  if (const auto found = handles_.find(handle); found != handles_.end() && --found->second.owner_count > 0)
+    return;
   first_reads_.discard_stored_read(handle);
   if (auto events = subscriptions_.extract(handle)) events.mapped().cancel_read();
   const auto entry = handles_.extract(handle);

@@ -63,6 +63,7 @@ class GroupManager final : public GroupService {
   uint32_t resume_lineage(std::shared_ptr<StateJournal> journal) override;
   std::string save_group(GroupHandle handle) override;
   Result<GroupHandle> restore_group(std::string_view bytes, const GroupOptions& options) override;
+  void allow_restore(GroupHandle handle) override { handles_.at(handle).may_be_restored = true; }
 
   void stop_idle_plugins() { filters_.stop_idle_plugins(coordinator_.get_time()); }
   Counters get_counters() const;
@@ -80,6 +81,8 @@ class GroupManager final : public GroupService {
     Duration write_wait{};
     WriteTag write_tag;
     uint32_t cancellation_count = 0;
+    uint32_t owner_count = 1;
+    bool may_be_restored = false;
     bool is_restored = false;
     std::shared_ptr<bool> has_abandoned_reads;
   };

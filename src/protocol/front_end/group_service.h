@@ -169,6 +169,9 @@ class GroupService {
   virtual std::string save_group(GroupHandle handle) = 0;
   // Needs no round trip. Returns ESTALE if the nodes no longer keep the group.
   virtual Result<GroupHandle> restore_group(std::string_view checkpoint, const GroupOptions& options) = 0;
+  // Lets the next `restore_group` take a handle that is still open here, because its client has connected
+  // again. The handle then needs one more `close_group`.
+  virtual void allow_restore(GroupHandle handle) = 0;
 };
 
 // Administration of the session. Single-threaded, with callbacks as in GroupService.

@@ -1,6 +1,7 @@
 #include "runtime/client_protocol/channel.h"
 
 #include <sys/mman.h>
+#include <sys/random.h>
 #include <sys/socket.h>
 
 #include "base/selectors/path.h"
@@ -36,6 +37,7 @@ Duration get_path_timeout(std::string_view text) {
 
 Channel::Channel(FileDescriptor stream, Connector reconnect, bool is_mount)
     : stream_(std::move(stream)), reconnect_(std::move(reconnect)), is_mount_(is_mount) {
+  std::ignore = ::getentropy(&client_key_, sizeof client_key_);
   send_hello();
 }
 
@@ -47,7 +49,8 @@ void Channel::set_observers(std::function<void()> on_closing, std::function<void
 void Channel::send_hello() {
   hello_id_ = ++last_id_;
   const RequestHeader header{.call = hello_id_, .start_time = Clock::now(), .timeout = kNoTimeout};
-  const Request hello = HelloRequest{get_clock_id(), lineage_id_, is_mount_, term_};
+  const Request hello = HelloRequest{get_clock_id(), lineage_id_, is_mount_, term_,
+                                     client_key_ == 0 ? 0 : client_key_ + ::getpid()};
   output_.push_back({std::make_shared<const std::string>(encode_frame(header, hello))});
 }
 

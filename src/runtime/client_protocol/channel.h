@@ -130,6 +130,7 @@ class Channel {
   bool is_forwarded_ = false;  // As in HelloRequest::Reply.
   std::optional<uint32_t> lineage_id_;
   uint64_t term_ = 0;
+  uint64_t client_key_ = 0;  // Without the PID, which sets a forked process apart.
   std::optional<Error> close_cause_;
   std::function<void()> on_closing_ = [] {};
   std::function<void()> on_change_ = [] {};

@@ -28,7 +28,9 @@ struct HelloRequest {
   std::optional<uint32_t> lineage_id;
   bool is_mount = false;
   uint64_t term = 0;  // Of the previous connection too: see SessionService.
-  TGFS_FIELDS(clock_id, lineage_id, is_mount, term)
+  // Random, or 0. A connection takes the files of an earlier one with this key, whose route is lost.
+  uint64_t client_key = 0;
+  TGFS_FIELDS(clock_id, lineage_id, is_mount, term, client_key)
 
   struct Reply {
     uint32_t lineage_id = 0;

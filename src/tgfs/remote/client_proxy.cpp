@@ -94,6 +94,9 @@ class ClientProxy final : public StreamFilter {
     if (!request)
       return header.call != protocol::kNoCall ? refuse_request(header.call, request.error()) : void();
     remove_host_references(*request);
+    // A policy counts the files of its own stream.
+    if (auto* hello = std::get_if<protocol::HelloRequest>(&*request); hello != nullptr && policy_)
+      hello->client_key = 0;
     header.start_time = convert_start_time(header.start_time, clock_offset);
     header.timeout = std::clamp(header.timeout, Duration(), protocol::kNoTimeout);
     to_front_end += protocol::encode_frame(header, *request);

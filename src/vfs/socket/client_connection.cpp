@@ -63,6 +63,9 @@ ClientConnection::ClientConnection(ServerContext& context, FileDescriptor socket
 
 ClientConnection::~ClientConnection() {
   context_.mounts.erase(this);
+  if (const auto latest = context_.latest_connections.find(client_key_);
+      latest != context_.latest_connections.end() && latest->second == this)
+    context_.latest_connections.erase(latest);
   release_resources();
   for (auto& [id, barrier] : barriers_) context_.loop.post_task(std::move(barrier.first));
 }
@@ -86,6 +89,18 @@ void ClientConnection::release_resources() {
   // Another client may have removed a group already.
   for (const std::string& path : std::exchange(temporary_groups_, {}))
     std::ignore = context_.file_system.remove_directory(path);
+}
+
+void ClientConnection::replace_connection(ClientConnection& previous) {
+  previous.stream_.ignore_requests();
+  inherited_files_.merge(previous.inherited_files_);
+  for (const auto& [id, entry] : previous.files_) {
+    // The old object of a real file could continue a write of several operations beside the restored one.
+    if (entry.file && (entry.is_read_only || (*entry.file)->has_repeatable_writes()))
+      inherited_files_[id] = *entry.file;
+  }
+  temporary_groups_.merge(previous.temporary_groups_);
+  previous.release_resources();
 }
 
 ClientConnection::FileEntry& ClientConnection::add_file(protocol::FileId id, std::string_view path,
@@ -169,6 +184,7 @@ void ClientConnection::dispatch_request(const ClientCall& call, std::string_view
                                         const std::set<ClientConnection*>& passed_mounts) {
   const Result<protocol::Request> decoded = decode_value<protocol::Request>(body);
   if (!decoded) return send_status(call, forward_error(decoded));
+  if (call.id != protocol::kNoCall) inherited_files_.clear();
   const auto dispatch = [&, this](const auto& request) {
     if constexpr (requires { request.path; }) {
       for (ClientConnection* const mount : context_.mounts) {
@@ -197,6 +213,12 @@ void ClientConnection::dispatch_request(const ClientCall& call, std::string_view
 
 // A library's path can name a temporary group, whose name another lineage reuses.
 void ClientConnection::handle_request(const ClientCall& call, const protocol::HelloRequest& request) {
+  if (request.client_key != 0 && client_key_ == 0) {
+    ClientConnection*& latest = context_.latest_connections[client_key_ = request.client_key];
+    hello_call_ = call.id;
+    if (latest != nullptr && latest->hello_call_ > hello_call_) return stream_.ignore_requests();
+    if (ClientConnection* const previous = std::exchange(latest, this)) replace_connection(*previous);
+  }
   is_mount_ = request.is_mount;
   if (is_mount_) context_.mounts.insert(this);
   stream_.configure_client(request.clock_id == protocol::get_clock_id(), is_mount_);
@@ -274,6 +296,9 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::Op
 }
 
 void ClientConnection::handle_request(const ClientCall& /*call*/, const protocol::RestoreRequest& request) {
+  const auto inherited = inherited_files_.extract(request.new_file);
+  if (const ScopedGroup* group = inherited ? inherited.mapped()->find_group() : nullptr)
+    group->get_service().allow_restore(group->get_handle());
   add_file(request.new_file, request.path, request.flags).file = context_.file_system.restore_file(
       request.path, request.flags, {request.client_id, request.checkpoint, request.state, request.has_read});
 }

@@ -25,6 +25,7 @@ struct ServerContext {
   uint64_t temporary_group_count =
       std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
   std::set<ClientConnection*> mounts;
+  std::map<uint64_t, ClientConnection*> latest_connections;  // By HelloRequest::client_key.
   // The temporary groups of earlier front ends that no connection has claimed, each with its client's PID.
   std::map<std::string, pid_t> unclaimed_groups = file_system.list_temporary_groups();
   std::shared_ptr<RequestAdmission> admission =
@@ -45,6 +46,8 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   };
 
   void release_resources();
+  // Takes what the client can restore from its `previous` connection, which runs no further request.
+  void replace_connection(ClientConnection& previous);
   // A forked child may keep the socket open after the client has exited.
   void check_client();
   FileEntry& add_file(client_protocol::FileId id, std::string_view path, int flags);
@@ -108,9 +111,13 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   pid_t opener_pid_ = client_pid_;
   const bool is_remote_ = client_pid_ == ::getpid();  // See ClientServer::connect_remote_client.
   bool is_mount_ = false;
+  uint64_t client_key_ = 0;
+  client_protocol::CallId hello_call_ = 0;  // Orders the connections of one client.
   FrameStream stream_;
   PayloadArena arena_;
   std::map<client_protocol::FileId, FileEntry> files_;
+  // Those of the previous connection. They keep their groups open until the restores have arrived.
+  std::map<client_protocol::FileId, OpenFilePointer> inherited_files_;
   size_t read_only_file_count_ = 0;
   std::set<std::string> temporary_groups_;
   std::unique_ptr<Timer> client_check_timer_;

@@ -157,13 +157,14 @@ def test_open_group_continues_at_the_next_front_end(network, client):
     assert client.evaluate("group.read()") == "ENOTCONN"
 
 
-def test_open_group_continues_at_the_standby_of_a_lost_host(network):
+@pytest.mark.parametrize("match", ["", "tcp dport 22"], ids=["host", "ssh"])
+def test_open_group_continues_at_the_standby_after_a_loss(network, match):
     primary, standby, *nodes = HOSTS[2:]
     network.run_command("tgfs", "up", "--hosts", ",".join(nodes), "--standby", standby, host=primary)
     try:
         with start_client(network, f"ssh://{primary},{standby}/~/session") as client:
             client.evaluate("(group := session.open('nodes/@all/system/version', timeout='60s'))")
-            with network.drop_packets([primary]):
+            with network.drop_packets([primary], match):
                 wait_until(lambda: client.evaluate("group.read().is_complete") is True)
     finally:
         for host in (standby, primary):

@@ -72,6 +72,7 @@ class FakeGroupService final : public GroupService {
   uint32_t resume_lineage(std::shared_ptr<StateJournal>) override { return 1; }
   std::string save_group(GroupHandle) override { return "group"; }
   Result<GroupHandle> restore_group(std::string_view, const GroupOptions&) override { return add_handle(); }
+  void allow_restore(GroupHandle) override {}
 
   std::shared_ptr<MemoryBudget> budget = std::make_shared<MemoryBudget>("the test", kBudgetBytes);
   std::set<GroupHandle> open_handles;
