@@ -92,6 +92,10 @@ One of four launches of 32,768 nodes on 32 machines took 15 s instead of 3.5: 26
 nothing about a join, and the first plans move them. So a batch is lost if a link above a relay closes while it is in transit. The log had no entry for that; we inferred
 it from the late nodes, which were runs of neighbors below different relays.
 
-A daemon now repeats its join through the same relay at each attempt, first after 0.25 s. That costs no handshake, unlike the short fallback above, and the front end
+A daemon now repeats its join through the same relay at each attempt from 1.75 s on. That costs no handshake, unlike the short fallback above, and the front end
 already accepted duplicates. Only the first join offers its link to the relay, which would otherwise close it as unused 11 s later. Having each relay keep and resend its
 batches would be exact, but needs state for each join at each level.
+
+**The first version (0b9abb1c) made reads at 160,000 nodes four times as slow,** and passed every test. It repeated after 0.25 s, and the roster took two repeats for
+the joins of a daemon that is cut off from its relay. So 26,000 nodes left their relays for good, 5,459 of them for the front end, while the status was `healthy`. Only a join after the
+admission counts now.

@@ -240,7 +240,8 @@ void ChildDaemon::try_join() {
                                                                   : choose_join_address());
     join_link_age_ = {};
     send_join();
-  } else if (join_link_ != kNoLink && is_joining_through_relay_) {
+  } else if (join_link_ != kNoLink && is_joining_through_relay_ &&
+             join_link_age_ >= timing.heartbeat_interval) {
     // A join is lost if a link above the relay closes, as when a new plan moves that relay during the launch.
     send_join();
   }

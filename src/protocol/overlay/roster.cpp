@@ -313,10 +313,11 @@ void Roster::avoid_parent(RosterEntry& entry) {
     entry.avoided_parents = {parent.identity.incarnation, entry.avoided_parents[0]};
 }
 
-Admission Roster::readmit_daemon(RosterEntry& entry) {
+Admission Roster::readmit_daemon(RosterEntry& entry, const Join& join) {
   const bool is_down = entry.health == Health::kDown;
   if (is_down) ++entry.revival_count;
-  if (entry.parent == kNoNode) return {.needs_plan = is_down};
+  // A repeated first join shows only that the reply was late, and nothing about the parent.
+  if (entry.parent == kNoNode || !join.has_been_admitted) return {.needs_plan = is_down};
   const RosterEntry& parent = entries_[entry.parent];
   const bool is_cut_off =
       parent.has_failed() || (parent.health == Health::kUp && entry.health != Health::kUp);
@@ -385,7 +386,7 @@ Result<Admission> Roster::join_daemon(const Join& join) {
   const Result<uint64_t> offered_generation = check_join(join);
   if (!offered_generation) return forward_error(offered_generation);
   if (*offered_generation != 0) return Admission{.offered_generation = *offered_generation};
-  if (!changes_entry(join)) return readmit_daemon(entries_[find_daemon(identity.name)]);
+  if (!changes_entry(join)) return readmit_daemon(entries_[find_daemon(identity.name)], join);
   const NodeId id = add_daemon(identity.name, identity.role);
   entries_[id] = make_entry(join);
   log_event("{} joined from {}, PID {} on {}", identity.name, identity.address, identity.pid, identity.host);

@@ -185,7 +185,7 @@ class Roster {
   void set_health(NodeId id, std::optional<Health> health, std::string reason);
   // Returns whether the health has changed. `plan_number` is that of the route on which it was observed.
   bool update_health(uint64_t id, Health health, const std::string& reason, uint32_t plan_number);
-  Admission readmit_daemon(RosterEntry& entry);
+  Admission readmit_daemon(RosterEntry& entry, const Join& join);
   void avoid_parent(RosterEntry& entry);
   // Returns the refusal of `join`, the generation to offer, or 0 for an admission.
   Result<uint64_t> check_join(const Join& join) const;

@@ -63,6 +63,22 @@ TEST(RosterTest, RecordHasANodeBeforeItsAdmission) {
   EXPECT_EQ(successor.count_unknown_nodes(), 2U);
 }
 
+TEST(RosterTest, OnlyJoinsAfterTheAdmissionShowThatANodeIsCutOffFromItsParent) {
+  Roster roster;
+  Join join{{.name = "cn0", .role = Role::kNode, .incarnation = 1}};
+  ASSERT_TRUE(roster.join_daemon({{.name = "relay0", .role = Role::kRelay, .incarnation = 2}}));
+  ASSERT_TRUE(roster.join_daemon(join));
+  const NodeId relay = roster.find_daemon("relay0"), node = roster.find_daemon("cn0");
+  roster.set_parent(node, relay);
+  roster.count_plan();
+  roster.apply_report({.up = RangeSet::from_value(relay)});
+  for (const bool has_been_admitted : {false, true}) {
+    join.has_been_admitted = has_been_admitted;
+    for (int count = 0; count < 2; ++count) ASSERT_TRUE(roster.join_daemon(join));
+    EXPECT_EQ(roster.get_entries()[node].avoids_parent(roster.get_entries()[relay]), has_been_admitted);
+  }
+}
+
 TEST(RosterTest, SavedRosterStaysSmallWhileADaemonIsReplaced) {
   Roster roster;
   std::string saved;
