@@ -8,17 +8,26 @@ start_session
 list_tracers() { grep -slx tgfs-tracer /proc/[0-9]*/comm | cut -d/ -f3; }
 has_tracer() { [[ -n $(list_tracers) ]]; }
 has_no_tracer() { ! has_tracer; }
-has_idle_tracer() { is_untraced "${rank_pids[0]}" && has_tracer; }
+# A spare tracer is a process that waits in `futex`. The thread that has started it has the same name, but no entry in /proc.
+has_idle_tracer() {
+  tracer_pids=$(list_tracers)
+  [[ -n $tracer_pids ]] && is_untraced "${rank_pids[0]}" || return 1
+  for pid in $tracer_pids; do grep -qs futex "/proc/$pid/wchan" || return 1; done
+}
+has_taken_signal() { if [[ $signal == STOP ]]; then has_states T "$1"; else [[ ! -e /proc/$1 ]]; fi; }
 read_step() { run_tgfs read jobs/job/0/values/step; }
 wait_until eval 'read_step; has_output "^7$"'
 for signal in STOP TERM KILL; do
   wait_until has_idle_tracer
-  # The previous tracer may still be exiting, and its successor starting.
-  sleep 0.2
-  for pid in $(list_tracers); do kill "-$signal" "$pid" || true; done
+  for pid in $tracer_pids; do
+    kill "-$signal" "$pid"
+    wait_until has_taken_signal "$pid"
+  done
   read_step
   expect_status 0
   expect_output '^7$'
+  # The read has continued only the tracer that it took.
+  for pid in $tracer_pids; do kill -CONT "$pid" 2> /dev/null || true; done
 done
 wait_until has_tracer
 run_tgfs down
