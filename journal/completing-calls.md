@@ -67,7 +67,7 @@ and up to 1,000 signals a second, the longest wait of 200 ms fell from 6,836 to 
 - The price is that a debugger can't attach until the call returns or the job is stopped. So the tracer does not stay for a call without a timeout, or
   after a plain interrupt, which hits only a call that has just begun.
 - Only `getsockopt` shows a socket's timeout, on a copy from `pidfd_getfd`. With cgroup v1, that copy gives the socket the node server's `net_cls` and `net_prio`
-  (from memory of the kernel, not tested). `connect` is left out, because its result at a timeout depends on the protocol.
+  (from memory of the kernel, not tested).
 - The first version of the test passed without the fix: Linux does not rearm an `ITIMER_REAL` whose signal is ignored.
 
 ## What no design removes

@@ -7,11 +7,16 @@
 compile_c program -g -O1 << 'END'
 #define _GNU_SOURCE
 #include <errno.h>
+#include <fcntl.h>
+#include <linux/aio_abi.h>
+#include <linux/io_uring.h>
+#include <netinet/in.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/time.h>
 #include <time.h>
 #include <unistd.h>
@@ -32,6 +37,16 @@ double get_seconds(void) {
     break;                                                                                      \
   }
 void handle_signal(int number) {}
+// Returns a socket whose `connect` to `address` blocks, because the listener's backlog is full.
+int create_client(struct sockaddr* address, socklen_t* size) {
+  const int listener = socket(address->sa_family, SOCK_STREAM, 0), client = socket(address->sa_family, SOCK_STREAM, 0);
+  bind(listener, address, *size);
+  listen(listener, 0);
+  getsockname(listener, address, size);
+  connect(socket(address->sa_family, SOCK_STREAM, 0), address, *size);
+  setsockopt(client, SOL_SOCKET, SO_SNDTIMEO, &(struct timeval){1}, sizeof(struct timeval));
+  return client;
+}
 void* wait_for_timeouts(void* argument) {
   const int descriptor = epoll_create1(0);
   int sockets[2];
@@ -41,11 +56,29 @@ void* wait_for_timeouts(void* argument) {
   socketpair(AF_UNIX, SOCK_STREAM, 0, sockets);
   setsockopt(sockets[0], SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){1}, sizeof(struct timeval));
   const int can_copy_socket = syscall(kPidfdGetfdCall, syscall(kPidfdOpenCall, getpid(), 0), sockets[0], 0) >= 0;
+  struct sockaddr addresses[2] = {{AF_UNIX, "listener"}, {AF_INET}};
+  socklen_t sizes[2] = {sizeof *addresses, sizeof *addresses};
+  const int clients[2] = {create_client(addresses, sizes), create_client(addresses + 1, sizes + 1)};
+  int pipe_ends[2];
+  pipe(pipe_ends);
+  aio_context_t context = 0;
+  const int has_context = syscall(SYS_io_setup, 1, &context) == 0;
+  struct io_uring_params parameters = {};
+  const int ring = syscall(SYS_io_uring_setup, 1, &parameters);
+  const struct io_uring_getevents_arg ring_argument = {.ts = (long)&(struct timespec){1}};
   while (access("start", F_OK) != 0) usleep(10000);
   CHECK_TIMEOUT("epoll_wait", epoll_wait(descriptor, &event, 1, 1000), 0);
   CHECK_TIMEOUT("sigtimedwait", sigtimedwait(&signals, 0, &(struct timespec){1}), -EAGAIN);
   if (can_copy_socket) CHECK_TIMEOUT("recv", recv(sockets[0], &event, 1, 0), -EAGAIN);
+  if (ring >= 0 && (parameters.features & IORING_FEAT_EXT_ARG))
+    CHECK_TIMEOUT("io_uring_enter", syscall(SYS_io_uring_enter, ring, 0, 1, IORING_ENTER_GETEVENTS | IORING_ENTER_EXT_ARG, &ring_argument, sizeof ring_argument), -ETIME);
+  if (has_context)
+    CHECK_TIMEOUT("io_getevents", syscall(SYS_io_getevents, context, 1, 1, &(struct io_event){}, &(struct timespec){1}), 0);
   if (can_copy_socket) {
+    CHECK_TIMEOUT("splice", splice(sockets[0], 0, pipe_ends[1], 0, 1, 0), -EAGAIN);
+    CHECK_TIMEOUT("Unix connect", connect(clients[0], addresses, sizes[0]), -EAGAIN);
+    // Linux gives EALREADY to each call but the first.
+    CHECK_TIMEOUT("TCP connect", connect(clients[1], addresses + 1, sizes[1]) < 0 && errno != EINPROGRESS && errno != EALREADY ? -1 : 0, 0);
     send(sockets[1], "x", 1, 0);
     dprintf(1, "%s partial recv\n", recv(sockets[0], &event, 2, MSG_WAITALL) == 1 ? "ok" : "wrong");
   }
