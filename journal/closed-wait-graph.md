@@ -67,5 +67,17 @@ the rule's source did give `hung`. Each had a waker that the rule took for absen
 | A thread that is `event_base_dispatch` | A timer of libevent, which counted as a library of MPI | A thread of MPI needs another frame of MPI |
 | A detached OpenMP task or a generalized request | A signal handler | Only idle workers ignore handlers; signals of timers and I/O open every wait |
 | A step of `sleep infinity` beside a step in a long wait | The batch script | `watch` counts the first as stalled |
+| That step alone, while the script waits for input | The same | `watch` exits only if the script and its commands await just children and signals |
+
+A second set of 32, written in the same way, had four false verdicts:
+
+| healthy job | verdict | now |
+| --- | --- | --- |
+| A rank stops itself, and its POSIX timer sends `SIGCONT` | `hung` | A timer opens a stop too. |
+| A handler of `SIGPROF` ends a spinning `MPI_Recv` | `hung` | It opens every wait, as does one of `SIGXCPU` below a soft limit. |
+| asyncio sends 2 MB/s through a Unix socket | `stalled` | Pages of which all 16 parts change are buffers, whereas an allocator changes a few words. Two such pages in three rounds are progress. |
+| `splice` overwrites a file | `stalled` | [It remains](remaining-process-bugs.md#no-design-removes-these). |
+
+The 32 hangs and healthy jobs of the accuracy benchmark kept their verdicts and suspects.
 
 Opening `pause` without a handler was considered and dropped: a signal can only end such a process.

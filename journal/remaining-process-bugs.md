@@ -2,7 +2,7 @@
 
 ## Problem
 
-A row of `docs/known-issues.md` may stay only if no design can remove it. This entry covers ten rows about real processes.
+A row of `docs/known-issues.md` may stay only if no design can remove it. This entry covers the rows about real processes and verdicts.
 
 ## Fixed
 
@@ -25,7 +25,14 @@ thread that it awaited had its own tracer. Runs of 30 s, in ms:
 
 The wrong guess was that a thread with sleeps of 0.1 ms is seen to sleep twice in 100 ms. Half of them only waited for a CPU.
 
+**Restarted timeouts** of `connect`, `splice`, `io_getevents` and `io_uring_enter` now end [like the others](completing-calls.md#bounding-a-restarted-timeout).
+The result of `connect` depends only on whether the socket is a Unix one, which the copy of the descriptor shows.
+
+**`SIGKILL` of `watch --crash`.** A cleanup process clears the breakpoints, as one releases the leases of `stacks --stop`.
+
 ## No design removes these
+
+Each pair of histories that is called equal was run on Linux 7.3. The comparison covers the state, flags and exit code in `stat`, the signal masks in `status`, and `wchan`.
 
 | row | demonstration |
 | --- | --- |
@@ -34,10 +41,19 @@ The wrong guess was that a thread with sleeps of 0.1 ms is seen to sleep twice i
 | A handled signal runs in another thread | Linux chooses the thread when the signal is sent, and passes over a stopped one. Only a sample needs no stop, and it copies just the stack, which has no Python frames. Moving the signal back [can lose it](completing-calls.md#what-no-design-removes). Reading the frames beside a sample proves nothing: the GIL's `switch_number` stays equal while one thread takes it again and again. |
 | A forking thread shortens another's transfer | No request makes the check for a pending signal and `PTRACE_DETACH` one step, and without perf events only ptrace shows a running thread's registers. |
 | `core` restarts a timeout | The callee-saved registers of a sleeping thread are on its kernel stack, and only a stop shows them. The stop discards the elapsed time. `se.exec_start` of `/proc/PID/sched` would give a lower bound, on some kernels, but any wake-up within the call resets it. |
+| `stacks --stop` misses another program's resume and stop | On a stopped, sleeping process, `SIGCONT` and `SIGSTOP` equal one ptrace read by any program, also in the context switches (2 to 4). So an observer either misses the resume or distrusts every rank that is read. The only state that `SIGCONT` clears is a pending stop signal, and no call sends one only to a stopped process. Then "resumed, marker" equals "marker, resumed, stopped again" (6 switches each), and the lease must end the first stop but not the second. A marker would thus replace a wrong label with a rarer resume of a suspended job. |
+| A leased rank in a debugger runs from the detach on | A running process and a stopped one, each after gdb's attach and three `stepi`, are equal once the parent has waited for the stop. After the detach, the first runs and the second is stopped. To hold the first, a lease must send `SIGSTOP`, and at its end `SIGCONT`, which resumes the second. `stop` can do that because it leaves the decision to the user. `renew` reports the gap. |
+| A stop's file is removed, and its node server dies within a second | With both records gone, only the process is left. A marked stop equals another program's stop after gdb's attach and detach. Only `PTRACE_PEEKSIGINFO` shows more, which Yama forbids. A third record or a faster restoration narrows the window, but the user can remove any record that tgfs can write. |
+| A socket's timeout restarts before Linux 5.6 | Only `getsockopt` shows it, and another process gets the descriptor only from `pidfd_getfd`. A call that the tracer injects can meet a seccomp filter that kills the rank. |
+| Sends on a Unix or UDP socket and `splice` are `stalled` | Loops of 100 calls a second with 1 byte and with 60,000 bytes left `io`, `fdinfo` and the socket diagnostics unchanged. They took 3.3-7.0 ms and 7.2-8.2 ms of CPU time in 2 s, which any heartbeat can take. Only a tracer or a breakpoint sees the count, but the diagnosis may neither stop a sleeping thread nor depend on perf events. |
+| A loop of GPU kernels without a counter on the host is `stalled` | `do launch(state); while (!done(state))` runs the same host instructions whether the device's state converges or repeats. Only a debugger that stops the rank reads that state. |
+| A slow RDMA write is `stalled` | It runs no instruction of the rank, and the adapter's counters are of the port. Bytes that equal the buffer's leave no trace, and others need a read of all memory in each round. |
+| A detached command without the rank's variables is not seen | After its parent's exit, `env -i setsid COMMAND` has the same parent, session and environment whoever has started it. To count every process of the user would let any monitor hide a hang. |
+| A job that awaits Ctrl-C, `SIGCONT` or a delayed message is `hung` | Until the signal, the job is the same as one that nobody will signal. A message whose send has completed is in neither process, so the ranks equal those whose sender has skipped it. A design can only call both `stalled`. That was built for Python's `SIGINT`, in one line: no `Event().wait()` or `Lock` was `hung` any more, and `watch` no longer ended such a job. The [assumptions](../docs/diagnosis.md#hung) name all three. |
 
-## A design exists, and is not built
+## A design would narrow these, and is not built
 
 | row | design | why not |
 | --- | --- | --- |
-| `stacks --stop` misses another program's resume and stop | Put a marker on that program's stop too. | If the resume comes just before it, the marker stops the process, so a read would change the job. It needs a further phase in the model. |
-| A stop's file is removed, and its node server dies within a second | Send the marker with `rt_tgsigqueueinfo` and the session as its value, and have `down` read it with `PTRACE_PEEKSIGINFO` from each stopped process. | `down` would trace other programs' stopped processes, and Yama forbids it. It takes two faults within a second. |
+| `watch --crash` dies with its cleanup process | A breakpoint expires unless `watch` sets it again. | It needs a further argument of `break`, and a crash before that expiry is still held. |
+| `io_pgetevents` restarts its timeout (by reading) | Follow the calls that the kernel itself restarts. | libaio's `io_getevents` does not use it. |

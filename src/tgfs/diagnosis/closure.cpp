@@ -73,10 +73,13 @@ std::string_view find_unknown_waker(const evidence::Wait& wait) {
 
 // Returns an empty text if the thread stayed in one wait without a timeout, which only the job can end.
 std::string_view find_unknown_waker(const Thread& thread) {
-  if (thread.wait.kind == WaitKind::kStopped)
-    return thread.activity == Activity::kIdle && thread.wait.object != "a debugger"
-               ? ""
-               : "the program that stops and resumes it";
+  if (thread.wait.kind == WaitKind::kStopped) {
+    if (thread.activity != Activity::kIdle || thread.wait.object == "a debugger")
+      return "the program that stops and resumes it";
+    // A timer can send SIGCONT.
+    if (thread.hidden_waker != evidence::HiddenWaker::kTimer) return "";
+    return kHiddenWakerTexts[static_cast<size_t>(thread.hidden_waker)];
+  }
   if (thread.wait.timeout_ms)
     return thread.has_pending_timer ? "the expiry of a timeout" : "what ends the loop";
   const auto call = thread.wait.kind == WaitKind::kNone ? find_call(thread) : std::nullopt;

@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 
+#include "tgfs/stacks/cleanup_process.h"
 #include "tgfs/stacks/options.h"
 #include "tgfs/stacks/report.h"
 
@@ -27,6 +28,8 @@ class CrashMonitor {
   // Clears the breakpoints through `session` of `add_job`, and does not wait for a pending read.
   ~CrashMonitor();
 
+  // Starts a process that clears the breakpoints if this one is killed. Must precede `add_job`.
+  Status start_cleanup_process(client::Session& session);
   // Does nothing while `options.job` is being monitored. `session` outlives this object.
   void add_job(client::Session& session, const Options& options);
   // Returns true as soon as a job has ended or a report is ready, and false at `time`.
@@ -42,6 +45,8 @@ class CrashMonitor {
  private:
   std::shared_ptr<SharedState> state_;
   client::Session* session_ = nullptr;
+  FileDescriptor selections_;  // For `cleanup_`: a line for each job that may have breakpoints.
+  std::unique_ptr<CleanupProcess> cleanup_;
 };
 
 }  // namespace tgfs::stacks

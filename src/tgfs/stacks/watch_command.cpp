@@ -40,6 +40,11 @@ class Watcher {
         target_(session, session_directory, options) {}
 
   Result<ExitStatus> run() {
+    if (options_.crash.holds_crashes) {
+      if (const Status status = crashes_.start_cleanup_process(session_); !status)
+        return forward_error(status);
+      catch_interruptions();
+    }
     for (Status waited;; waited = wait_for_round()) {
       if (!waited) return forward_error(waited);
       if (const auto status = handle_crash()) return *status;
@@ -181,12 +186,16 @@ class Watcher {
     if (event.is_total && (event.kind == kHang || options_.exit_verdict == "stalled"))
       event.is_total = !has_recent_step();
     if (event.needs_report) report_job(monitors_.at(event.job));
-    if (event.is_total && event.kind == kHang) return ExitStatus::kHung;
+    // The script may end a placeholder once its own wait has ended.
+    const bool may_script_continue = event.is_total && event.kind == kHang && script_options_ &&
+                                     is_placeholder(monitors_.at(event.job)) &&
+                                     target_.has_other_wait(*script_options_);
+    if (event.is_total && event.kind == kHang && !may_script_continue) return ExitStatus::kHung;
     if (event.is_total && options_.exit_verdict == "stalled") return ExitStatus::kStalled;
     if (event.needs_report) {
-      print_diagnostic(fmt::format("{} is {}, but {}; the watch goes on", event.job,
-                                   event.kind == kHang ? "hung" : "stalled",
-                                   event.is_total ? "may continue" : "another watched job may be working"));
+      print_diagnostic(fmt::format(
+          "{} is {}, but {}; the watch goes on", event.job, event.kind == kHang ? "hung" : "stalled",
+          event.is_total && !may_script_continue ? "may continue" : "another watched job may be working"));
     }
     if (event.kind == kStallEnd)
       print_diagnostic(fmt::format("the stall of {} is no longer observed", event.job));
@@ -277,8 +286,6 @@ Result<ExitStatus> run_watch(const CommandContext& context, WatchOptions options
   return run_in_session(
       context, list_launch_arguments(context.session_directory, options),
       [&](client::Session& session, const std::string& session_directory) {
-        // The breakpoints must be cleared.
-        if (options.crash.holds_crashes) catch_interruptions();
         // The exit status matters also if the reader of an output has exited.
         std::signal(SIGPIPE, SIG_IGN);
         const Status status = options.selects_group() ? select_group(session, options) : Status();

@@ -188,6 +188,26 @@ std::optional<Options> WatchTarget::select_batch_script(Options options) {
   return options;
 }
 
+bool WatchTarget::has_other_wait(const Options& script) {
+  static const re2::LazyRE2 main_wait{R"((?m)^member ([^/]+)/(\S+)\n +thread 0\n +waits_for: (\w+))"};
+  constexpr std::string_view kLaunchers = "^(srun|mpirun|mpiexec|orte|prte|hydra_|ssh$|tgfs)";
+  // The first path has the script and its subshells, and each further one the commands of one of these.
+  std::vector<std::string> paths{script.format_selection(script.ranks)};
+  for (size_t index = 0; index < paths.size(); ++index) {
+    const auto waits = session_->read_file(paths[index] + ":filter=concat/wait");
+    if (!waits && waits.error().code != ENOENT) return true;
+    if (!waits) continue;
+    re2::StringPiece text = waits->data;
+    for (std::string node, pid, kind; RE2::FindAndConsume(&text, *main_wait, &node, &pid, &kind);) {
+      if (kind != "child" && kind != "signal") return true;
+      if (index > 0) continue;
+      paths.push_back(fmt::format("nodes/@{}/proc/@{}/children/@all:timeout={}:where=command!~{}", node, pid,
+                                  script.timeout, kLaunchers));
+    }
+  }
+  return false;
+}
+
 void WatchTarget::forget_slurm_job() {
   if (!has_all_steps_) slurm_job_.clear();
 }

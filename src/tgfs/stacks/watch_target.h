@@ -34,6 +34,8 @@ class WatchTarget {
   bool has_all_steps() const { return has_all_steps_; }
   // Returns `options` with a group of the batch scripts on the nodes, if there is one.
   std::optional<Options> select_batch_script(Options options);
+  // Whether that script, or a command of it that is no launcher, awaits more than a child or a signal.
+  bool has_other_wait(const Options& script);
   // For ranks that have outlived the Slurm job whose variables they have.
   void forget_slurm_job();
   // Returns whether a launcher can restart the ranks, or an error if that is unknown.

@@ -45,17 +45,18 @@ def wait_until_monitored(session, rank_count):
     return node
 
 
-def wait_until_armed(session, rank_count, address_count=1):
+def count_breakpoints(node):
     """Each breakpoint of a main thread has a mapping."""
+    with contextlib.suppress(psutil.Error, OSError):
+        helpers = [child for child in node.children() if child.name() == "tgfs-leases"]
+        return sum(Path(f"/proc/{helper.pid}/maps").read_text().count("perf_event") for helper in helpers)
+    return 0
+
+
+def wait_until_armed(session, rank_count, address_count=1):
     node = wait_until_monitored(session, rank_count)
-
-    def count_breakpoints():
-        with contextlib.suppress(psutil.Error, OSError):
-            helpers = [child for child in node.children() if child.name() == "tgfs-leases"]
-            return sum(Path(f"/proc/{helper.pid}/maps").read_text().count("perf_event") for helper in helpers)
-        return 0
-
-    wait_until(lambda: count_breakpoints() >= rank_count * address_count, "the breakpoints")
+    wait_until(lambda: count_breakpoints(node) >= rank_count * address_count, "the breakpoints")
+    return node
 
 
 @pytest.mark.parametrize(
@@ -131,6 +132,21 @@ def test_terminated_watch_clears_its_breakpoints(session, tmp_path):
             watch.terminate()
             assert "interrupted by SIGTERM" in watch.communicate(timeout=60)[0]
         assert watch.returncode == 1
+        send_line(rank, "abort")
+        assert rank.wait(timeout=30) == -signal.SIGABRT
+
+
+@pytest.mark.parametrize("selects_pids", [False, True])
+@run_in_pid_namespace
+def test_killed_watch_leaves_no_breakpoints(session, tmp_path, selects_pids):
+    session.start(mount=False)
+    with run_stepping_job(tmp_path, "steps", 1) as (rank,):
+        options = ["--pids", rank.pid] if selects_pids else []
+        with run_tool(session, "watch", "--crash", "-o", tmp_path / "report.json", *options) as watch:
+            node = wait_until_armed(session, 1)
+            watch.kill()
+            watch.communicate(timeout=60)  # The cleanup process has the pipe too.
+        assert count_breakpoints(node) == 0
         send_line(rank, "abort")
         assert rank.wait(timeout=30) == -signal.SIGABRT
 

@@ -19,6 +19,7 @@ constexpr size_t kSampledPageCount = 1024;
 constexpr uint64_t kMaxLibraryBssBytes = 4 << 20;
 constexpr size_t kMaxFollowedPageCount = 12;
 constexpr size_t kMaxStateCount = 1024;
+constexpr size_t kMinRewrittenPageCount = 2;
 
 const re2::LazyRE2 kLibraryPath{R"(\.so(\.[^/]*)?$|/python3\.[^/]*$)"};
 // A read of a device's mapping can have an effect.
@@ -27,6 +28,17 @@ const re2::LazyRE2 kMemoryDevicePath{"^/dev/(shm/|zero|hugepages/)"};
 uint64_t digest_page(RemoteMemory& memory, const MemoryBlock& page) {
   const std::vector<uint64_t> words = read_resident_words(memory, page.start, page.end);
   return digest_values(std::span(words));
+}
+
+// Returns whether each of `digests` has changed.
+bool update_part_digests(std::span<const uint64_t> words, std::span<uint16_t> digests) {
+  const size_t part_size = words.size() / digests.size();
+  bool has_changed = true;
+  for (size_t index = 0; index < digests.size(); ++index) {
+    const auto digest = static_cast<uint16_t>(digest_values(words.subspan(index * part_size, part_size)));
+    has_changed &= std::exchange(digests[index], digest) != digest;
+  }
+  return has_changed;
 }
 
 }  // namespace
@@ -108,6 +120,7 @@ void PageSample::add_pages(RemoteMemory& memory, std::span<const MemoryBlock> re
 void PageSample::add_round(RemoteMemory& memory) {
   size_t private_count = 0;
   size_t shared_count = 0;
+  size_t rewritten_count = 0;
   uint64_t state_digest = 0;
   for (Page& page : pages_) {
     const std::vector<uint64_t> words = read_resident_words(memory, page.start, page.end);
@@ -117,8 +130,11 @@ void PageSample::add_round(RemoteMemory& memory) {
       has_changed_globals |= page.owner == Owner::kGlobals;
       if (page.owner != Owner::kShared && followed_addresses_.size() < kMaxFollowedPageCount)
         followed_addresses_.insert(page.start);
-      if (previous_digest != page.first_digest && page.digest != page.first_digest)
+      const bool is_rewritten = page.owner != Owner::kShared && update_part_digests(words, page.part_digests);
+      if (previous_digest != page.first_digest && page.digest != page.first_digest) {
         ++(page.owner == Owner::kShared ? shared_count : private_count);
+        rewritten_count += is_rewritten ? 1 : 0;
+      }
     }
     if (!followed_addresses_.contains(page.start)) continue;
     StateSample state{.position = page.start, .time = Clock::now()};
@@ -135,6 +151,7 @@ void PageSample::add_round(RemoteMemory& memory) {
     return page.owner != Owner::kShared && page.digest != page.first_digest;
   });
   if (changed_page_count > previous_count) ++growth_round_count;
+  if (rewritten_count >= kMinRewrittenPageCount) ++rewrite_round_count;
   if (shared_count > 0) ++shared_round_count;
   // After its first messages to a peer, Open MPI sends through pages that were not resident before.
   if (has_shared_change && shared_round_count <= 1) add_pages(memory, shared_regions_, 2 * kSampledPageCount);

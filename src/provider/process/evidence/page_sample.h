@@ -2,6 +2,7 @@
 // the process gets no new page.
 #pragma once
 
+#include <array>
 #include <set>
 #include <vector>
 
@@ -38,7 +39,9 @@ class PageSample {
   size_t changed_page_count = 0;    // The private pages that differ from the first round.
   uint32_t growth_round_count = 0;  // In which that count has grown.
   uint32_t shared_round_count = 0;  // In which a shared page got a new content.
-  bool has_shared_change = false;   // Also a change back and forth.
+  // In which every part of several private pages got a new content, as buffers do, but no allocator's pools.
+  uint32_t rewrite_round_count = 0;
+  bool has_shared_change = false;  // Also a change back and forth.
   // The words of the first few private pages that have changed, from that change on.
   ValueHistory global_values;
   ValueHistory heap_values;
@@ -49,6 +52,7 @@ class PageSample {
   struct Page : MemoryBlock {
     uint64_t digest = 0;
     uint64_t first_digest = 0;
+    std::array<uint16_t, 16> part_digests{};  // At its last change.
   };
 
   // Adds resident pages of `regions`, which are sorted by size, until the sample has `max_count` at most.

@@ -1,6 +1,9 @@
 #include "provider/process/evidence/process_observer.h"
 
+#include <sys/resource.h>
+
 #include <algorithm>
+#include <csignal>
 #include <ctime>
 #include <thread>
 
@@ -22,6 +25,7 @@ constexpr Duration kMaxSamplingTime = std::chrono::milliseconds(160);
 // The allocator of a runtime changes fewer pages than this without any progress.
 constexpr size_t kMinComputedPageCount = 8;
 constexpr size_t kMinRuntimePageCount = 64;
+constexpr uint32_t kMinRewriteRoundCount = 3;
 constexpr uint32_t kMinWordChangeCount = 3;
 constexpr size_t kMaxFileCount = 64;  // Whose offsets are read.
 // Short-lived threads and children compute if they use this part of one CPU. A monitor's commands use less.
@@ -57,6 +61,14 @@ std::optional<Duration> sum_thread_cpu_times(const Process& process) {
     sum += counters.cpu_time;
   }
   return sum;
+}
+
+// Runtimes handle SIGXCPU in every process, so the handler alone shows no timer.
+bool handles_cpu_limit(const Process& process) {
+  rlimit limit{};
+  return prlimit(process.get_pid(), RLIMIT_CPU, nullptr, &limit) == 0 && limit.rlim_cur < limit.rlim_max &&
+         (read_thread_status(process, process.get_pid()).value_or(ThreadStatus()).caught_signals &
+          get_signal_bit(SIGXCPU)) != 0;
 }
 
 // Whether a thread of a library only waits until another thread gives it work.
@@ -158,7 +170,7 @@ Status ProcessObserver::sample_process(const Process& process, const EvidenceSou
   has_interpreter_ = sampler.find_interpreter() != nullptr;
   // The kernel shows neither whether a POSIX timer is armed, nor when it expires. Without
   // CONFIG_CHECKPOINT_RESTORE, only the handler or the thread that a timer needs is visible.
-  has_timer_ = !process.read_file("timers").value_or("").empty();
+  has_timer_ = !process.read_file("timers").value_or("").empty() || handles_cpu_limit(process);
   // Before the samples, whose stops the threads take a while to return from.
   for (const pid_t thread_id : sampler.get_thread_ids()) {
     has_new_thread_ |= round_count_ > 0 && !threads_.contains(thread_id);
@@ -254,7 +266,7 @@ evidence::Thread ProcessObserver::describe_thread(const ObservedThread& observed
 
   const size_t min_page_count = has_interpreter_ ? kMinRuntimePageCount : kMinComputedPageCount;
   if ((thread.is_busy || (owns_pages && !tracker.is_in_call())) &&
-      pages_->computed_page_count >= min_page_count)
+      (pages_->computed_page_count >= min_page_count || pages_->rewrite_round_count >= kMinRewriteRoundCount))
     thread.activity = Activity::kAdvances;
   // Samples in one call do not show that the call computes, or that a network adapter fills its buffer.
   if (owns_pages && tracker.is_in_call() && pages_->changed_page_count >= kMinComputedPageCount) {
@@ -305,7 +317,9 @@ evidence::Evidence ProcessObserver::describe_process() const {
   });
   if (has_timer_ || has_hidden_thread)
     evidence.threads.front().hidden_waker = has_timer_ ? HiddenWaker::kTimer : HiddenWaker::kThread;
-  if (std::ranges::any_of(kDeviceFiles, [&](const char* path) { return descriptors_.contains(path); }))
+  // Only a timer can end a stop.
+  if (std::ranges::any_of(kDeviceFiles, [&](const char* path) { return descriptors_.contains(path); }) &&
+      !(has_timer_ && evidence.threads.front().wait.kind == WaitKind::kStopped))
     evidence.threads.front().hidden_waker = HiddenWaker::kDevice;
 
   if (has_reaped_child_ || has_new_thread_ || exited_cpu_time_ > Duration()) {

@@ -36,8 +36,9 @@ constexpr uint64_t kFaultSignals =
 constexpr uint64_t kRuntimeSignals = kFaultSignals | get_signal_bit(SIGINT) | get_signal_bit(SIGQUIT);
 // They announce a timer or I/O. Their handlers can complete a generalized request, or leave any wait with
 // `longjmp`.
-constexpr uint64_t kEventSignals =
-    get_signal_bit(SIGALRM) | get_signal_bit(SIGVTALRM) | get_signal_bit(SIGIO) | ~(get_signal_bit(34) - 1);
+constexpr uint64_t kEventSignals = get_signal_bit(SIGALRM) | get_signal_bit(SIGVTALRM) |
+                                   get_signal_bit(SIGPROF) | get_signal_bit(SIGIO) |
+                                   ~(get_signal_bit(34) - 1);
 
 // Whether the thread spins until another thread of its process acts.
 bool is_spinning_in_runtime(const ThreadSample& sample) {

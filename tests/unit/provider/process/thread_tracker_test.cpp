@@ -149,7 +149,7 @@ TEST(ThreadTrackerTest, CallNeedsAFrameOfTheSharedLibrary) {
 }
 
 TEST(ThreadTrackerTest, OnlyTheSignalOfAnEventEndsACall) {
-  for (const int number : {SIGALRM, SIGIO, SIGUSR1}) {
+  for (const int number : {SIGALRM, SIGPROF, SIGIO, SIGUSR1}) {
     const auto make_sample = [](auto, auto) { return make_call_sample("PMPI_Wait", kFirstCallSite); };
     EXPECT_EQ(track_thread(4, make_sample, {.caught_signals = get_signal_bit(number)}).hidden_waker,
               number == SIGUSR1 ? HiddenWaker::kNone : HiddenWaker::kSignalHandler);

@@ -165,7 +165,7 @@ TEST(Rules, VerdictOfEachKindOfWait) {
       {"activity: unknown;waits_for: file", kUndetermined},
       // Closed waits.
       {"waits_for: resume", kHung},
-      {"waits_for: resume;hidden_waker: timer", kHung},
+      {"waits_for: resume;hidden_waker: signal handler", kHung},
       {"frame: PMPI_Recv", kHung},
       {"frame: ompi_mpi_finalize", kHung},
       {"waits_for: condition", kHung},
@@ -200,6 +200,7 @@ TEST(Rules, VerdictOfEachKindOfWait) {
       {"waits_for: mutex", kStalled},
       {"waits_for: mutex;peer: self", kStalled},
       {"waits_for: resume;object: a debugger", kStalled},
+      {"waits_for: resume;hidden_waker: timer", kStalled},
       {"waits_for: resume;child 0 thread 0;waits_for: pipe", kStalled},
       {"waits_for: file lock;peer: other process", kStalled},
       {"waits_for: child;peer: child", kStalled},
