@@ -123,6 +123,8 @@ struct WriteRequest {
   // Unless 0, marks a new file until the next kOpen, so that members that share the directory recognize it.
   uint64_t creation_token = 0;
   uint64_t range_size = 0;  // Unless 0, a kAppend is staged while the open's appends repeat the file.
+  // The staged appends of the calls that have succeeded. A member that fails this request commits them.
+  uint64_t confirmed_append_size = 0;
   int64_t modification_seconds = 0;
   int64_t modification_nanoseconds = 0;     // May be UTIME_NOW.
   uint64_t lease_owner = 0;                 // For `ctl`; see LeaseOwner.
@@ -131,8 +133,8 @@ struct WriteRequest {
 
   TGFS_FIELDS(data, mode, offset, creation_permissions, should_truncate, should_sync, needs_replacement,
               sequence_number, is_continuation, needs_earlier_requests, may_stage, is_append_only,
-              expected_size, creation_token, range_size, modification_seconds, modification_nanoseconds,
-              lease_owner, open_lease_owners)
+              expected_size, creation_token, range_size, confirmed_append_size, modification_seconds,
+              modification_nanoseconds, lease_owner, open_lease_owners)
 };
 
 enum class OpenMode : uint8_t {

@@ -67,10 +67,20 @@ Status FileWriter::apply_request(const WriteRequest& request) {
   sequence_number_ = request.sequence_number;
   if (status_) status_ = apply_part(request);
   if (status_) return {};
+  commit_confirmed_appends(request.confirmed_append_size);
   staged_.reset();
   new_file_.reset();
-  if (!has_call_effect_) return status_;
+  if (!has_call_effect_ || status_.error().code == EINPROGRESS) return status_;
   return make_error(EINPROGRESS, "{}, after earlier parts of the write", status_.error().message);
+}
+
+// As in a local file, the failure of a call does not undo the earlier ones.
+void FileWriter::commit_confirmed_appends(uint64_t size) {
+  if (size == 0 || !has_staged_writes()) return;
+  const Status status =
+      staged_->set_size(std::min(size, staged_->get_size())).and_then([this] { return commit_writes(); });
+  status_ = make_error(EINPROGRESS, "{}; appending the earlier writes {}", status_.error().message,
+                       status ? "succeeded" : "failed: " + status.error().message);
 }
 
 uint64_t FileWriter::predict_size(uint64_t size) const {

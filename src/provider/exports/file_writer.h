@@ -24,6 +24,7 @@ class FileWriter {
 
  private:
   Status apply_part(const WriteRequest& request);
+  void commit_confirmed_appends(uint64_t size);
   Status open_inode(const WriteRequest& request);
   Status open_for_writes(const WriteRequest& request);
   void start_staging(StagedWrites::Kind kind);

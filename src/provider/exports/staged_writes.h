@@ -28,7 +28,7 @@ class StagedWrites {
   Kind get_kind() const { return kind_; }
   uint64_t get_size() const { return size_; }
   bool is_committed() const { return commit_status_.has_value(); }
-  // After an error of these two, the object must be discarded.
+  // After an error of these two, only the bytes of the earlier calls are valid.
   Status write_data(std::string_view data, uint64_t offset);
   Status set_size(uint64_t size);
   // Copies the bytes into the target's inode. A replacement counts as having happened at its creation, so

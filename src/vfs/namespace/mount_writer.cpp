@@ -117,7 +117,9 @@ void MountWriter::write_data(uint64_t offset, std::string_view data, int flags, 
                 .should_sync = should_sync,
                 .may_stage = may_stage,
                 .range_size = may_repeat_file_ ? copy.view.size() : 0},
-               copy.view, may_continue, [=, this](const Status& status) {
+               copy.view, may_continue, [=, this, size = copy.view.size()](const Status& status) {
+                 if (status && traits_.is_group && is_append && !is_replacing_)
+                   confirmed_append_size_ += size;
                  if (!status || (!should_sync && !must_fail)) return on_end(status);
                  const Callback<void> end_commit = [=, this](const Status& commit_status) {
                    if (!commit_status || (must_fail && !partial_status_))
@@ -268,7 +270,10 @@ void MountWriter::run_next_call() {
 void MountWriter::send_commit(const Callback<void>& on_done) {
   is_replacing_ = has_staged_append_ = false;
   group_.get_service().set_write_wait(group_.get_handle(), -2 * std::exchange(staging_duration_, {}));
-  send_change({.mode = WriteMode::kCommit}, on_done);
+  send_change({.mode = WriteMode::kCommit}, [this, on_done](const Status& status) {
+    confirmed_append_size_ = 0;
+    on_done(status);
+  });
 }
 
 void MountWriter::send_change(WriteRequest request, const Callback<void>& on_done, Rest rest) {
@@ -297,6 +302,8 @@ void MountWriter::send_change(WriteRequest request, const Callback<void>& on_don
       partial_status_ = status ? Status() : make_error(EIO, "{}", status.error().message);
       return on_done({});
     }
+    if (should_discard && confirmed_append_size_ > 0)  // The discard commits them.
+      return discard_writes(status.error(), on_done, Clock::now() - start_time);
     // An open that has timed out has no time for that.
     if (should_discard && status.error().code != ETIMEDOUT) return discard_writes(status.error(), on_done);
     log_event("a write failed: {}", status.error().message);
@@ -309,6 +316,7 @@ void MountWriter::send_request(WriteRequest request, Callback<Report> on_done) {
   if (request.mode != WriteMode::kSync && request.mode != WriteMode::kSetPermissions)
     request.sequence_number = ++sequence_number_;
   request.needs_earlier_requests = true;
+  request.confirmed_append_size = confirmed_append_size_;
   group_.get_service().write_group(
       group_.get_handle(), std::move(request),
       [this, file = file_.shared_from_this(), on_done = std::move(on_done)](const Result<Report>& report) {
@@ -324,12 +332,14 @@ Error MountWriter::describe_failure(const Report& report, bool is_open) const {
 }
 
 // Its report replaces one in which members that have only staged a change, or only its start, are `ok`.
-void MountWriter::discard_writes(const Error& error, const Callback<void>& on_done) {
+void MountWriter::discard_writes(const Error& error, const Callback<void>& on_done, Duration call_duration) {
   log_event("a write was refused or failed: {}", error.message);
   const bool is_invisible = traits_.is_group && has_staged_writes();
   status_ = tl::unexpected(error);
+  if (error.code == ESPIPE) confirmed_append_size_ = 0;  // The refused call may be their rollback.
   const Duration timeout = group_.get_service().get_timeout(group_.get_handle());
-  group_.get_service().set_write_wait(group_.get_handle(), timeout - timeout / kDiscardTimeoutDivisor);
+  group_.get_service().set_write_wait(group_.get_handle(),
+                                      std::min(call_duration, timeout - timeout / kDiscardTimeoutDivisor));
   send_request({.mode = WriteMode::kDiscard, .is_continuation = true, .may_stage = is_invisible},
                [this, on_done](const Result<Report>& report) {
                  if (report) store_report(*report);

@@ -64,8 +64,8 @@ class MountWriter {
   static auto tie_state(auto& self) {
     return std::tie(self.open_flags_, self.sequence_number_, self.min_ok_count_, self.accepts_partial_open_,
                     self.is_replacing_, self.has_staged_append_, self.is_used_, self.is_abandoned_,
-                    self.may_continue_, self.may_repeat_file_, self.size_, self.append_end_,
-                    self.staging_duration_);
+                    self.may_continue_, self.may_repeat_file_, self.size_, self.confirmed_append_size_,
+                    self.append_end_, self.staging_duration_);
   }
   void enqueue_call(Call call, Callback<void> on_done);
   void run_next_call();
@@ -76,7 +76,9 @@ class MountWriter {
   void send_change(WriteRequest request, const Callback<void>& on_done, Rest rest = Rest::kNone);
   void send_request(WriteRequest request, Callback<Report> on_done);
   Error describe_failure(const Report& report, bool is_open) const;
-  void discard_writes(const Error& error, const Callback<void>& on_done);
+  // `call_duration` is the part of the timeout that the call has used.
+  void discard_writes(const Error& error, const Callback<void>& on_done,
+                      Duration call_duration = Duration::max());
   void store_report(const Report& report) const;
   bool is_write_only() const { return (open_flags_ & O_ACCMODE) == O_WRONLY; }
   bool has_size() const { return (open_flags_ & O_TRUNC) != 0 && !append_end_; }
@@ -98,6 +100,7 @@ class MountWriter {
   bool may_continue_ = false;           // Of the latest write.
   bool may_repeat_file_ = false;        // The first append is large enough for `cat FILE >> FILE`.
   uint64_t size_ = 0;                   // If has_size.
+  uint64_t confirmed_append_size_ = 0;  // Of a group. See WriteRequest.
   std::optional<uint64_t> append_end_;  // The kernel's file position after the latest append.
   Duration staging_duration_{};         // Since the latest commit.
 };

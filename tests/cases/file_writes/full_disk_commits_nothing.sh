@@ -1,6 +1,7 @@
 #!/bin/bash
 # One node has room for 2 MiB of a group write of 3 MiB. Whatever the form of the call, it fails or is short, the next write and the
-# close fail, each member keeps its content, and the report has no `ok` member. With trigger=0 the node has room.
+# close fail, and the report has no `ok` member. Each member keeps its content, followed by exactly the count of an append. With
+# trigger=0 the node has room.
 # user: root
 . "$CASE_COMMON"
 trigger=1
@@ -28,10 +29,14 @@ def get_result(function, *arguments):
 
 for flag, call in [(os.O_TRUNC, call) for call in calls] + [(os.O_APPEND, call) for call in calls[:-1]]:
     descriptor = os.open(sys.argv[1], os.O_WRONLY | flag)
-    assert get_result(call, descriptor) < SIZE
+    count = get_result(call, descriptor)
+    assert count < SIZE
     assert get_result(os.write, descriptor, b"rest") == get_result(os.close, descriptor) == -errno.EIO
     report = open("mnt/results/last").read()
     assert "0 of 2 members ok" in report and "No space left" in report, report
+    for path in ("hosts/sim0/file", "hosts/sim1/file"):
+        assert os.stat(path).st_size == len("old\n") + (max(count, 0) if flag == os.O_APPEND else 0)
+        os.truncate(path, len("old\n"))
 END
 expect_status 0
 # bash ignores an error of close.

@@ -75,6 +75,12 @@ class MountDescriptor:
                 self.apply_staged_writes(self.keys)
             else:
                 assert not self.has_failed or not self.read_report()[0]
+                if self.has_failed and not self.is_replacing:
+                    self.staged_writes.pop()
+                    assert not self.staged_writes or self.read_report()[1] >= {
+                        node for node, _ in self.keys - self.lost_keys
+                    }
+                    self.apply_staged_writes(self.keys - self.lost_keys)
         else:
             ok_nodes, unknown_nodes = self.read_report()
             assert not ok_nodes & {node for node, _ in self.lost_keys}
