@@ -7,6 +7,7 @@
 #include "protocol/front_end/rank_selection.h"
 #include "protocol/front_end/selector_split.h"
 #include "protocol/front_end/targets.h"
+#include "protocol/overlay/layout.h"
 
 namespace tgfs {
 namespace {
@@ -28,6 +29,13 @@ tl::unexpected<Error> explain_empty_group(const OpenContext& context, const Unde
                                  ? fmt::format("no match of '{}' satisfies where={}", path, where)
                                  : fmt::format("nothing matches '{}'", path),
                              undecided);
+}
+
+// The mount shows a directory that any node has, so the caller's `mkdir -p` cannot have made it on the
+// others.
+bool is_mount_write_to_all_nodes(const Path& path) {
+  return path.options.will_apply_open_flags && has_node_selector(path) && !path.components[1].names &&
+         path.options.where.empty() && has_literal_component(path, 2, "files");
 }
 
 // A missing node can make a single file a directory, or its rank ambiguous. It changes no other single file.
@@ -166,6 +174,8 @@ void start_open(Coordinator& coordinator, JobHistory& history, const OpenParamet
                 .on_done = std::move(report_group)};
   std::get<OpenOperation>(open.body).survey_kind = path.options.survey_kind;
   std::get<OpenOperation>(open.body).memory_use = memory_use;
+  std::get<OpenOperation>(open.body).needs_directory =
+      mode == OpenMode::kCreate && is_mount_write_to_all_nodes(path);
   if (!path.options.where.empty() && (is_batch || path.options.skips_stragglers))
     open.on_start = [&coordinator, number](GatherId id) { skip_stuck_members(coordinator, id, number); };
   if (first_read) {

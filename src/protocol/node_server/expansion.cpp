@@ -116,6 +116,10 @@ class PathWalker {
       if (component.is_selector) return visit_selected(entry, *job, depth);
       if (*job) add_absent_ranks(**job, component, /*includes_unidentified=*/is_merged_);
       auto child = find_child(*entry, component.text, depth);
+      if (!child && is_needed_directory(depth) && ignore_absence(child.error()))
+        return add_undecided_name({ENOENT, fmt::format("the directory '{}' is missing; make it with `tgfs "
+                                                       "mkdir -p`, or select only the nodes that have it",
+                                                       component.text)});
       if (!child && selector_index_ == 0) return ignore_absence(child.error());
       if (!child)
         return *job ? add_missing_rank(*entry, **job, depth, child.error())
@@ -124,6 +128,11 @@ class PathWalker {
       parent = std::exchange(entry, std::move(*child));
     }
     return depth == path_.components.size() ? add_match(entry, *parent) : visit_file(entry, *parent, depth);
+  }
+
+  bool is_needed_directory(size_t depth) const {
+    constexpr size_t kExportDepth = 4;  // nodes/NODE/files/EXPORT
+    return options_.needs_directory && depth >= kExportDepth && depth + 1 < path_.components.size();
   }
 
   // For a literal rank of a selected job. The front end ignores the absence if another node has the rank.
@@ -244,10 +253,13 @@ class PathWalker {
     return is_last ? directory.prepare_child(name, blocking_) : directory.prepare_directory(name, blocking_);
   }
 
-  // Makes the selected name undecided, unless `error` concerns the whole node.
   Status add_failed_lookup(const Error& error) {
+    return ignore_absence(error) ? Status() : add_undecided_name(error);
+  }
+
+  // Makes the selected name undecided, unless `error` concerns the whole node.
+  Status add_undecided_name(const Error& error) {
     constexpr size_t kMaxFailedLookupCount = 256;
-    if (ignore_absence(error)) return {};
     std::vector<Absence>& undecided = expansion_.record.undecided;
     if (error.code == EWOULDBLOCK || error.code == EMFILE || error.code == ENFILE || error.code == ENOMEM ||
         undecided.size() == kMaxFailedLookupCount) {

@@ -23,6 +23,7 @@ struct ExpansionOptions {
   std::string predicate_file_name;
   MemoryUse memory_use = MemoryUse::kAny;
   bool lists_names_only = false;
+  bool needs_directory = false;  // See OpenOperation.
 
   bool operator==(const ExpansionOptions&) const = default;
 };

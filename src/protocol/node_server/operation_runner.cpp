@@ -141,7 +141,7 @@ void OperationRunner::run_operation(const OperationContext& context, const OpenO
   if (!predicate) return resources_.handler.finish_operation(context, forward_error(predicate));
   if (surveys_states(operation.survey_kind)) predicate->file_name = kSurveyFileName;
   const ExpansionOptions options{operation.mode, predicate->file_name, operation.memory_use,
-                                 operation.lists_names_only};
+                                 operation.lists_names_only, operation.needs_directory};
   using JobNames = std::vector<std::string>;
   const auto list_jobs = [survey_kind = operation.survey_kind](Entry& root, Blocking blocking) {
     return list_job_names(root, survey_kind, blocking);

@@ -112,7 +112,8 @@ struct OpenOperation {
   SurveyKind survey_kind = SurveyKind::kNone;
   MemoryUse memory_use = MemoryUse::kRead;  // Of the members.
   bool lists_names_only = false;  // The matches of a last selector are not opened, and are no members.
-  TGFS_FIELDS(path, mode, where, first_read, survey_kind, memory_use, lists_names_only)
+  bool needs_directory = false;   // A node that has the export but not the file's directory is undecided.
+  TGFS_FIELDS(path, mode, where, first_read, survey_kind, memory_use, lists_names_only, needs_directory)
 };
 
 // A directory in which a node evaluated a selector. The front end derives the missing members from these.

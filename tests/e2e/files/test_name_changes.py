@@ -165,3 +165,20 @@ def test_recursive_removal_of_a_named_group_keeps_its_members_files(cluster, dir
     assert subprocess.run(["rm", "-rf", cluster.mount / "groups/hosts"], check=False).returncode == 1
     assert sorted(os.listdir(directories.paths[0])) == ["conf", "empty"]
     assert cluster.run("read", "groups/hosts/members").stdout == "sim0\n"
+
+
+def test_creating_open_names_the_nodes_without_the_directory(cluster, directories, session):
+    for path in directories.paths[:6]:
+        (path / "app").mkdir()
+    directories.paths[7].rmdir()  # A node without the export is no member.
+    directory = cluster.mount / GROUP / "app"
+    directory.mkdir(exist_ok=True)
+    assert get_error_code((directory / "conf").write_text, "text") == errno.EHOSTUNREACH
+    assert "missing_nodes: sim6\n" in (cluster.mount / "results/last").read_text()
+    assert not any((path / "app/conf").exists() for path in directories.paths)
+    with session.create_group(f"{GROUP}/app") as group:
+        (cluster.mount / group / "@all/conf").write_text("old")
+    assert [(path / "app/conf").read_text() for path in directories.paths[:6]] == ["old"] * 6
+    cluster.run("mkdir", "-p", "rw/app")
+    (directory / "conf").write_text("new")
+    assert [(path / "app/conf").read_text() for path in directories.paths[:7]] == ["new"] * 7

@@ -37,6 +37,8 @@ COMMANDS = {
     "mkdir $D/absent/new": (AS_LOCAL, AS_LOCAL),
     "mkdir -m 700 $D/new": (AS_LOCAL, AS_LOCAL),
     "mkdir -p $D/x/y/z $D/tree/sim0/new $D/empty": (AS_LOCAL, AS_LOCAL),
+    "mkdir -p $D/tree/sim0 && echo new > $D/tree/sim0/c": (REFUSED, AS_LOCAL),
+    "mkdir -p $D/tree/sim0 && cp source/file $D/tree/sim0/": (REFUSED, AS_LOCAL),
     "rmdir $D/empty": (AS_LOCAL, AS_LOCAL),
     "rmdir $D/tree": (AS_LOCAL, AS_LOCAL),
     "rm $D/conf": (AS_LOCAL, AS_LOCAL),
