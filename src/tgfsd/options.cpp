@@ -48,7 +48,8 @@ void visit_options(const Visitor& visit) {
   visit("--standby-of", &Options::primary_address, "HOST:PORT",
         "Front end: takes over when the host of the front end at this address is lost.");
   visit("--mount", &Options::mount_point, "DIR", "Front end, mount: mounts the namespace here.");
-  visit("--export", &Options::exports, "NAME=DIR[:rw]", "Node: presents DIR as files/NAME. Repeatable.");
+  visit("--export", &Options::exports, "NAME=DIR[:rw[,unlink]]",
+        "Node: presents DIR as files/NAME. Repeatable.");
   visit("--views", &Options::views_file, "FILE", "Node: the TOML file that defines views/.");
   visit("--views-text", &Options::views_text, "TOML", "Node: the content of such a file.");
   visit("--slurm-job", &Options::slurm_job, "ID", "Node: leaves the jobs of other Slurm jobs out of jobs/.");

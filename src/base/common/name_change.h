@@ -38,10 +38,9 @@ struct NameChange {
   // A program on the mount takes a group's symbolic link for its target, and gets no report. So its change
   // follows no link, and without an explicit quorum it starts only if every member can apply it.
   bool is_on_mount = false;
-  uint64_t mount_host_id = 0;  // With `is_on_mount`: its get_host_id().
 
   TGFS_FIELDS(action, permissions, kept_permissions, expected_permissions, makes_parents, may_be_needless,
-              may_replace, ascent_count, destination, link_target, is_on_mount, mount_host_id)
+              may_replace, ascent_count, destination, link_target, is_on_mount)
 };
 
 // The data of the front end's write to each member.

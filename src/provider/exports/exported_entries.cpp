@@ -20,6 +20,7 @@ struct TreeSettings {
   FileFactory make_file = nullptr;
   bool keeps_links = false;
   bool is_writable = false;
+  bool allows_mount_unlink = false;
   std::string root_path;  // As in FileLookup.
   std::string directory_path;
   std::vector<LocationPointer> ancestors;  // Along the path.
@@ -123,7 +124,8 @@ class ExportedDirectory final : public Entry {
                             *target,
                             {},
                             {},
-                            settings_.link_name},
+                            settings_.link_name,
+                            settings_.allows_mount_unlink},
                            settings_.ancestors);
   }
 
@@ -261,6 +263,7 @@ class ExportsDirectory final : public Directory {
     if (!root) return forward_error(root);
     TreeSettings settings = settings_;
     settings.is_writable = exported->is_writable;
+    settings.allows_mount_unlink = exported->allows_mount_unlink;
     if (settings.is_followed()) settings.root_path = exported->directory;
     return std::make_shared<ExportedDirectory>(std::move(settings), std::move(*root));
   }

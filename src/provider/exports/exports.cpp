@@ -10,10 +10,12 @@ namespace {
 
 constexpr std::string_view kWritableSuffix = ":rw";
 constexpr std::string_view kReadOnlySuffix = ":ro";
+constexpr std::string_view kUnlinkSuffix = ":rw,unlink";
 
 Result<Export> parse_export(std::string_view argument) {
-  const bool is_writable = argument.ends_with(kWritableSuffix);
-  if (is_writable || argument.ends_with(kReadOnlySuffix)) argument.remove_suffix(kWritableSuffix.size());
+  const bool allows_mount_unlink = argument.ends_with(kUnlinkSuffix);
+  const bool is_writable = allows_mount_unlink || argument.ends_with(kWritableSuffix);
+  if (is_writable || argument.ends_with(kReadOnlySuffix)) argument = argument.substr(0, argument.rfind(':'));
   const size_t separator = argument.find('=');
   if (separator == std::string_view::npos || separator + 1 == argument.size()) {
     return make_error(EINVAL, "expected NAME=DIR, or NAME=DIR:rw for a writable export");
@@ -23,7 +25,7 @@ Result<Export> parse_export(std::string_view argument) {
   std::error_code error;
   const std::filesystem::path directory = std::filesystem::absolute(argument.substr(separator + 1), error);
   if (error) return make_error(EINVAL, "cannot get the working directory: {}", error.message());
-  return Export{std::string(name), directory.string(), is_writable};
+  return Export{std::string(name), directory.string(), is_writable, allows_mount_unlink};
 }
 
 }  // namespace
@@ -44,7 +46,9 @@ Result<std::vector<Export>> parse_exports(std::span<const std::string> arguments
 
 std::string format_export(const Export& exported) {
   return fmt::format("{}={}{}", exported.name, exported.directory,
-                     exported.is_writable ? kWritableSuffix : kReadOnlySuffix);
+                     exported.allows_mount_unlink ? kUnlinkSuffix
+                     : exported.is_writable       ? kWritableSuffix
+                                                  : kReadOnlySuffix);
 }
 
 }  // namespace tgfs

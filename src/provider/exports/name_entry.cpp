@@ -5,7 +5,6 @@
 #include "base/common/name_change.h"
 #include "provider/entry/basic_entries.h"
 #include "provider/exports/exported_entries.h"
-#include "provider/exports/removed_files.h"
 #include "provider/exports/staged_file.h"
 #include "provider/exports/writable_inode.h"
 
@@ -81,6 +80,11 @@ class NameOperation {
   // `opened_inode` is what had the name at the open.
   Status run_command(InodePointer opened_inode) {
     opened_inode_ = std::move(opened_inode);
+    if (change_.is_on_mount && change_.action == NameAction::kUnlink && !lookup_.allows_mount_unlink)
+      return make_error(EPERM,
+                        "unlink on the mount needs --export NAME=DIR:rw,unlink, because `install` and `mv` "
+                        "would remove a source that is '{}' by another path; or use `tgfs rm`",
+                        lookup_.name);
     if (change_.is_on_mount && !lookup_.link_name.empty()) return make_link_error(lookup_.link_name);
     const Result<LocationPointer> directory = find_directory(directories_.back());
     if (!directory) return report_missing_directory(directory.error());
@@ -175,12 +179,10 @@ class NameOperation {
       return make_error(EISDIR, "'{}' is a directory", lookup_.name);
     if (needs_directory && !is_directory) return make_error(ENOTDIR, "'{}' is not a directory", lookup_.name);
     const LocationPointer directory = location_->parent;
-    const bool is_kept = change_.is_on_mount && must_keep_file(*location_, change_.mount_host_id);
-    if (is_check() || is_kept) {
-      if (Status status = check_writable(*directory); !status) return status;
-      if (Status status = is_kept ? check_kept_size(*location_) : Status(); !status) return status;
-    }
-    if (is_check()) return needs_directory ? check_empty(*location_) : Status();
+    if (is_check())
+      return check_writable(*directory).and_then([&] {
+        return needs_directory ? check_empty(*location_) : Status();
+      });
     // NFS would give a pinned file a temporary name instead.
     location_.reset();
     opened_inode_.reset();
@@ -190,9 +192,7 @@ class NameOperation {
       return has_effect ? mark_unknown(status) : status;
     }
     const int flags = needs_directory ? AT_REMOVEDIR : 0;
-    const Status status = is_kept
-                              ? keep_file(*directory, lookup_.name)
-                              : check_call(unlinkat(descriptor, lookup_.name.c_str(), flags), lookup_.name);
+    const Status status = check_call(unlinkat(descriptor, lookup_.name.c_str(), flags), lookup_.name);
     return !status && status.error().code == ENOENT ? report_no_work(status) : status;
   }
 

@@ -70,7 +70,7 @@ void add_cluster_options(CLI::App& command, ClusterOptions& options) {
       ->type_name("N")
       ->check(CLI::Range(kMinFanOut, kMaxFanOut).description(""));
   command.add_option("--export", options.exports, "Presents DIR of each node as files/NAME; repeatable.")
-      ->type_name("NAME=DIR[:rw]")
+      ->type_name("NAME=DIR[:rw[,unlink]]")
       ->allow_extra_args(false);
   add_text_option(command, "--views", "FILE", options.views_file, "Defines views/ from a TOML file.");
   add_text_option(command, "--plugin-directory", "DIR", options.plugin_directory,

@@ -1,6 +1,5 @@
 #include "vfs/fuse/remote_namespace.h"
 
-#include "base/common/host_id.h"
 #include "protocol/overlay/layout.h"
 #include "vfs/namespace/partial_listing.h"
 
@@ -64,7 +63,6 @@ void RemoteNamespace::change_name(std::string_view path, NameChange change, pid_
   if (protocol::is_named_group_path(path) && change.action == NameAction::kRemoveDirectory)
     return change_directory<protocol::RemoveDirectoryRequest>(channel_, path, std::move(on_done));
   change.is_on_mount = true;
-  change.mount_host_id = get_host_id();
   protocol::change_name(
       channel_, path, change, protocol::MountCaller{.pid = thread},
       [on_done = std::move(on_done)](const protocol::NameOutcome& outcome) { on_done(outcome.status); });

@@ -33,7 +33,7 @@ class NameFile final : public OpenFile {
     if (!traits_.is_group || (change_.may_be_needless && !needs_every_member_))
       return send_last_command(Phase::kApply, change_.may_be_needless);
     send_command(Phase::kCheck, change_.may_be_needless, [this](const Report& report) {
-      if (report.ok_count == 0) return finish_change(report, false);
+      if (report.ok_count == 0) return refuse_change(report);
       if (!needs_every_member_ || report.is_complete()) return send_last_command(Phase::kApply, true);
       if (!report.undecided.empty()) return send_last_command(Phase::kCancel, true);
       send_command(Phase::kCheck, true, [this](const Report& second_report) {
@@ -63,6 +63,16 @@ class NameFile final : public OpenFile {
         [this, self = shared_from_this(), on_report = std::move(on_report)](const Result<Report>& report) {
           report ? on_report(*report) : end_write(forward_error(report));
         });
+  }
+
+  // `rm -f` and `mkdir -p` ignore the error of a member with nothing to do, so it must not hide another's.
+  void refuse_change(const Report& report) {
+    const int code = get_member_error(report).code;
+    if ((code != ENOENT && code != EEXIST) || !report.undecided.empty()) return finish_change(report, false);
+    send_command(Phase::kCheck, true, [this, report](const Report& second_report) {
+      refusal_ = second_report.member_error;
+      finish_change(report, false);
+    });
   }
 
   void send_last_command(Phase phase, bool accepts_no_work) {

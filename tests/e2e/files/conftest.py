@@ -27,7 +27,7 @@ def directories(tmp_path):
 def cluster(start_cluster, directories, tmp_path):
     """8 nodes under two levels of relays. Each exports its directory as both `ro` and `rw`."""
     (tmp_path / "views.toml").write_text(VIEWS)
-    exports = ["--export", f"ro={directories.template}", "--export", f"rw={directories.template}:rw"]
+    exports = ["--export", f"ro={directories.template}", "--export", f"rw={directories.template}:rw,unlink"]
     return start_cluster(
         generate_workload(8, 4), "--fan-out", 2, "--views", tmp_path / "views.toml", *exports
     )

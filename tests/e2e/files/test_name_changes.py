@@ -131,7 +131,7 @@ def test_no_change_leaves_a_writable_export(start_cluster, tmp_path):
 
 def test_members_that_share_a_directory_all_succeed(start_cluster, tmp_path):
     (tmp_path / "shared").mkdir()
-    cluster = start_cluster(generate_workload(8, 1), "--export", f"rw={tmp_path}/shared:rw")
+    cluster = start_cluster(generate_workload(8, 1), "--export", f"rw={tmp_path}/shared:rw,unlink")
     script = """mkdir -p a/b/c; echo one > a/b/file; ln -s ../moved a/b/link; mv a/b/file a/moved
                 chmod 600 a/moved
                 mv a new; for _ in 1 2 3 4 5; do mv new old; mv old new; done
@@ -165,6 +165,12 @@ def test_recursive_removal_of_a_named_group_keeps_its_members_files(cluster, dir
     assert subprocess.run(["rm", "-rf", cluster.mount / "groups/hosts"], check=False).returncode == 1
     assert sorted(os.listdir(directories.paths[0])) == ["conf", "empty"]
     assert cluster.run("read", "groups/hosts/members").stdout == "sim0\n"
+
+
+def test_member_with_nothing_to_do_hides_no_error(cluster, directories):
+    """`rm -f` ignores ENOENT, which must therefore hold on every member."""
+    (directories.paths[3] / "directory/child").mkdir(parents=True)
+    assert get_error_code(os.rmdir, cluster.mount / GROUP / "directory") == errno.ENOTEMPTY
 
 
 def test_creating_open_names_the_nodes_without_the_directory(cluster, directories, session):

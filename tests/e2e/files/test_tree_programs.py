@@ -126,7 +126,7 @@ def test_programs_behave_as_on_local_trees_or_lose_nothing(start_cluster, tmp_pa
     for name, mode in {"file": 0o640, "sub/program": 0o755}.items():
         (work_directory / "source" / name).write_text(f"new {name}\n")
         (work_directory / "source" / name).chmod(mode)
-    cluster = start_cluster(generate_workload(2, 1), "--export", f"data={tmp_path}/{{node}}:rw")
+    cluster = start_cluster(generate_workload(2, 1), "--export", f"data={tmp_path}/{{node}}:rw,unlink")
     cluster.run("mkdir", "groups/hosts")
     cluster.run("write", "groups/hosts/select", "nodes/@all")
     nodes = NODES if "@" in directory else NODES[:1]

@@ -455,7 +455,9 @@ class NameRun(ModelRun):
 def test_names_match_the_model(start_cluster, tmp_path, seed):
     for node in NODES:
         (tmp_path / node).mkdir()
-    cluster = start_cluster(generate_workload(len(NODES), 1), "--export", f"data={tmp_path}/{{node}}:rw")
+    cluster = start_cluster(
+        generate_workload(len(NODES), 1), "--export", f"data={tmp_path}/{{node}}:rw,unlink"
+    )
     with tgfs.Session(cluster.session_directory) as session:
         run = NameRun(cluster, session, tmp_path, seed)
         for _ in range(3 * STEP_COUNT):

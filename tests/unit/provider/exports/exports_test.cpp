@@ -27,6 +27,9 @@ TEST(ExportArgumentTest, ParsesAndFormats) {
             (std::vector<Export>{
                 {"a", "/x=y", true}, {"b", fs::current_path() / "relative", false}, {"c", "/z:rw", false}}));
   EXPECT_EQ(format_export(exports[2]), "c=/z:rw:ro");
+  const Export with_unlink{"d", "/w", true, true};
+  EXPECT_EQ(parse_exports(std::vector<std::string>{"d=/w:rw,unlink"}).value().front(), with_unlink);
+  EXPECT_EQ(format_export(with_unlink), "d=/w:rw,unlink");
   for (const char* argument : {"/x", "=/x", "b=", "b=:rw", "b/c=/x", "a=/again"}) {
     EXPECT_FALSE(parse_exports(std::vector<std::string>{"a=/x", argument})) << argument;
   }
