@@ -43,25 +43,36 @@ The mount refuses a change unless every member passes the check, because its cal
 
 `install /shared/conf GROUP/conf` deleted `/shared/conf`: the device numbers differ, so the program sees no "same file", unlinks the destination, and then
 cannot open its source. `mv` does the same after the kernel's `EXDEV`. For that name, the mount gets the requests of `rm`: lookups and an `unlink`.
-It can know only whether a local path may exist: the member has the mount's boot ID, or is on a file system that hosts may share.
+Onto the same file through bindfs, both programs lose it too. So a file system that allows `rm` loses that source, and only a refusal loses nothing.
 
 | option | verdict |
 | --- | --- |
-| Refuse `unlink` there | Even the name stays. But `rm`, `tar x` and `install` onto an existing file then fail for every group with the login node, on every shared file system, and in every session on one host. |
 | Delay the `unlink` | `mv` then succeeds, and removes its source, which is the new file. |
 | Keep a descriptor | It ends with the session, and NFS gives the file a name that fails the next `rmdir`. |
-| Move the file into a store, or else refuse (chosen) | The content stays for at least 24 hours. The name is gone, and the program's own error cannot say where to. |
+| Move the file into a store for a day, where a local path may exist | Built first, in 147 lines. The name was still gone, the program's error could not say where to, and `rm` freed no space. |
+| Refuse only where a local path may exist | That seemed to be on the mount's host and on a file system that hosts may share. But the mount's host can reach any other disk through NFS or sshfs, so this is a guess, and the store deleted such files. |
+| Refuse unless the export is `rw,unlink` (chosen) | The default loses nothing, as in 0.4.0, and is the same on every node. `rm`, and `tar x` or `install` onto an existing file, need the option. `tgfs rm` and the libraries do not. |
 
-A move must stay on one file system, so the store is in `/tmp` where possible, and otherwise in the export's root. A file above 64 MiB is refused instead,
-because it is probably removed for its space. Directories by date need no timer, and one scan a day. So the last two days' files stay until the next such removal, or until
-the user deletes them. A removal from another host's own disk, and one by `tgfs rm` or a library, keeps nothing.
+An option of the selector would need no new session, but the path of a single node has no selector.
 
-Not covered: a member whose own disk the mount's host reaches over NFS, and an export that spans file systems, where the removal is refused unless `/tmp` or the root is on the file's.
+## A directory that some nodes lack
+
+The mount shows a directory that any node has, so the kernel answers `mkdir` with `EEXIST` after a lookup, and `mkdir -p` succeeds. A
+following `cp conf GROUP/app/` then skipped the other nodes without a word. The mount cannot tell that lookup from the one of `test -d`, so the write must decide.
+
+| option | verdict |
+| --- | --- |
+| Hide the directory, or fail its `stat` | `ls`, `find` and `rm -r` would miss its files. |
+| The write makes the parents | `: > GROUP/app/log` would create `app` on every node, also in scripts for 0.4.0. |
+| The open names those nodes as missing (chosen) | It then behaves as with a set of names or a named group. A node without the export is still no member. |
+
+The libraries and `tgfs write` keep their membership, because their `mkdir` reaches every node.
 
 ## Wrong guesses
 
 - `fchmod` seemed to be a change of a name. But `tar` and `copy_file` make a file read-only before its commit, and the node opened it again for that.
   It now keeps its descriptors from such a call on.
+- The error of the first member seemed as good as any. But `rm -f` ignores `ENOENT`, so a member without the name hid another's error.
 - The test for "the path has a link" missed a link to a sibling directory, which cannot form a cycle and had never mattered.
 
 ## What remains

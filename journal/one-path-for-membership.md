@@ -41,6 +41,18 @@ code for lookups gave none, with 95% of the paths in views and all clients on th
 The simulator's clients now look up, list and open views and jobs, and it checks each `ENOENT` against the model: 6,000 seeds of the new code had no violation. Reading the code found one
 way to a false `ENOENT`: that error of one node, whose listed directory had just vanished, became the result although others were missing. That is fixed, but an open cannot have taken it.
 
+A second audit followed every source of `ENOENT` from the node to the caller:
+
+| layer | finding |
+| --- | --- |
+| Kernel | The mount never replies with a negative entry that has a timeout, and never deletes an entry by notification. An evicted inode gives `ESTALE`. |
+| Mount process and libraries | A missing socket or session directory becomes `ECONNREFUSED`. |
+| Front end | A lookup and an open give it only from `make_no_match_error`, without a missing node, or if every target has failed with it. The first node of a lookup can only confirm a path. |
+| Node | Only `ENOENT`, `ENOTDIR` and `ESRCH` of its own lookup count as absence. Any other error fails the node or the name. |
+
+Six clients then made 31,107 opens of views on the mount in 60 s, with 12 nodes of which two had the file, and timeouts from 10 ms. There were 58 pauses, 22 kills
+of both nodes and 27 kills of the front end. 10,583 opens gave `EHOSTUNREACH`, 2 `ETIMEDOUT`, and none `ENOENT`.
+
 ## The roster and the session record
 
 An appended log cannot show that its last updates are missing, so the file now starts with a count and a checksum, which each save overwrites. One `fdatasync` covers

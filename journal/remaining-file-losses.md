@@ -21,6 +21,13 @@ kernel's repeated lookup gets a file.
 
 **`tgfs down` dropped the appends of an open group.** It now commits them first, and waits a second for that.
 
+**A member's failure dropped the others' uncommitted appends.** Each request now carries the size of the appends that have succeeded. A member that fails
+it, also for the discard, commits that much, so a failed `cat FILE >> GROUP` leaves the prefix that it leaves in a local file. Those members are `unknown`,
+because a call that the kernel has split may be among those bytes. Committing the failed write too would have left the members with different contents.
+The first version also committed after a refused `ftruncate`, which kept the very bytes that the program was rolling back. After `ESPIPE`, nothing is committed.
+
+**`install` or `mv` from a member's local path,** and **the write after `mkdir -p`.** See [changes of names](name-changes.md#a-source-by-its-local-path).
+
 ## Not removable by a file system
 
 | row | demonstration |
@@ -29,13 +36,10 @@ kernel's repeated lookup gets a file.
 | `ZipFile(GROUP, "a")` | It also replaces a local archive of mode 0200. Accepting the open and failing its first call would save the archive, but then gfortran's ignored `close` would hide the refusal. |
 | `RWF_APPEND` after `O_TRUNC` | On bindfs it overwrote another writer's line too. The kernel sends the request of a `pwrite`. |
 | `sendfile` and `FIONREAD` after `SEEK_END` | On bindfs both gave 0 where `pread` gave 2 bytes. The kernel answers them from its own size, without a request. |
-| `install` or `mv` from a member's local path | Onto the same file through bindfs, both remove it and then fail to open it. Their `unlink` precedes any call that shows the source. The node now [keeps the content](name-changes.md#a-source-by-its-local-path). |
 | `mkdir -p` of a directory that some members have | The kernel answers `EEXIST` from a lookup that is the same as that of `stat`. Hiding such directories would hide their files. |
 | A name that is a file on some members and a directory on others | Its lookup is the same request for `NAME/x` and for `> NAME`. The kernel fails the first for a file and the second for a directory, without another request. So `stray_file_hides_directory_on_mount.sh` can pass only if a write beside a stray directory fails. |
 | A line that is truncated away between polls | [GNU tail loses it too](log-gaps.md#what-no-design-removes). |
 
 ## Neither removed nor shown to be inevitable
 
-- **Uncommitted `>>` writes** are lost, with an error, if a member fails. Committing them on the other members would remove that, but a
-  failed `cat FILE >> GROUP` would then leave a prefix.
 - **The false `ENOENT` of a view** has [no known cause](one-path-for-membership.md#the-false-enoent-of-a-view).
