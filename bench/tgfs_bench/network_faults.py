@@ -6,6 +6,7 @@ import json
 import math
 import random
 import re
+import sys
 import time
 from collections import Counter
 from collections.abc import Iterator
@@ -13,7 +14,7 @@ from dataclasses import dataclass, field
 
 from tgfs_bench.bridged_hosts import MAX_HOST_COUNT, BridgedHosts
 from tgfs_bench.timed_client import summarize_latencies
-from tgfs_testing import GroupFile, Json, SimulatedCluster
+from tgfs_testing import GroupFile, Json, SimulatedCluster, expand_names
 from tgfs_testing.ranges import expand_ranges
 
 # The percentages are defaults.
@@ -103,7 +104,7 @@ class Samples:
     def summarize(self) -> Json:
         return {
             **summarize_latencies(self.latencies_s),
-            "first_ms": round(max(self.first_latencies_s) * 1000),
+            "first_ms": sorted(round(latency * 1000) for latency in self.first_latencies_s),
             "later_p99_ms": summarize_latencies(self.later_latencies_s or [0])["p99_ms"],
             "missed_healthy": self.incomplete_read_count,
             **{name: count // len(self.latencies_s) for name, count in self.packet_counts.items()},
@@ -133,6 +134,9 @@ def sample_reads(
         model.check_stacks(report, missing=expand_ranges(report["missing_members"]), absent=None)
         if len(faulty_ranks.union(expand_ranges(report["members"]["ok"]).tolist())) < model.rank_count:
             samples.incomplete_read_count += read_count
+            causes = [(set(expand_names(item["nodes"])), item["error"]) for item in report["errors"]]
+            absent = {name: cause for names, cause in causes for name in names.difference(faulty_daemons)}
+            print(f"healthy nodes are absent: {absent}", file=sys.stderr)
 
 
 def measure_network_faults(arguments: argparse.Namespace, workload: Json) -> Json:
