@@ -56,6 +56,8 @@ class Environment {
   // Returns for how long the peer's host has acknowledged nothing although it has something to acknowledge.
   // A live host can delay an acknowledgment for 40 ms. 0 if `link` is closed or has no AwaitedResponse.
   virtual Duration get_host_silence(LinkId /*link*/) { return {}; }
+  // The same for the link alone, whose output may be lost although the host answers other packets.
+  virtual Duration get_link_silence(LinkId link) { return get_host_silence(link); }
   // Returns whether the network delays the link's messages although the peer's host answers: a large message
   // is in transit. The peer's silence is then no evidence about it.
   virtual bool is_link_congested(LinkId /*link*/) { return false; }

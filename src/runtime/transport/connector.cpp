@@ -9,6 +9,8 @@ namespace {
 
 // Bounds the handshakes that a busy daemon may have to repeat for nothing.
 constexpr int kMaxSpeculativeRetryCount = 4;
+// Retry N, counted from 0, waits for N * N of these, so the early ones do not use up that bound.
+constexpr Duration kSpeculativeRetryDelay = std::chrono::milliseconds(30);
 
 }  // namespace
 
@@ -26,14 +28,17 @@ Connector::Attempt Connector::start_attempt(FileDescriptor socket) {
 }
 
 bool Connector::retry_if_stalled(bool is_network_lossy, TimePoint now) {
-  is_network_lossy &= retry_count_ < kMaxSpeculativeRetryCount;
+  const int count = speculative_retry_count_;
+  is_network_lossy &=
+      count < kMaxSpeculativeRetryCount && now - start_time_ >= count * count * kSpeculativeRetryDelay;
   if (!is_stalled(first_, is_network_lossy, now)) {
     if (latest_.handshake && !get_tcp_status(latest_.handshake->get_descriptor()).is_established)
       latest_ = {};
     return false;
   }
   if (now < retry_time_ || (latest_.handshake && !is_stalled(latest_, is_network_lossy, now))) return false;
-  ++retry_count_;
+  if (!is_stalled(latest_.handshake ? latest_ : first_, /*is_network_lossy=*/false, now))
+    ++speculative_retry_count_;
   retry_time_ = now + (now - start_time_) / 2;
   latest_ = {};
   // A lack of descriptors leaves the first connection.

@@ -50,7 +50,7 @@ class Connector {
   std::function<void(Result<TlsStream>)> on_done_;
   TimePoint start_time_ = Clock::now();
   TimePoint retry_time_;
-  int retry_count_ = 0;
+  int speculative_retry_count_ = 0;  // Of those after an acknowledged TLS hello.
   Attempt first_;
   Attempt latest_;
 };

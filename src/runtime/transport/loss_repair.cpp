@@ -30,8 +30,8 @@ void LossRepair::remove_link(const Link& link) {
   update_timer();
 }
 
-void LossRepair::begin_wait(const Link& link) {
-  schedule_.begin_wait(link.get_id(), estimate_round_trip_time(link), Clock::now());
+void LossRepair::begin_wait(const Link& link, Duration queue_delay) {
+  schedule_.begin_wait(link.get_id(), estimate_round_trip_time(link) + queue_delay, Clock::now());
   update_timer();
 }
 
@@ -51,19 +51,28 @@ void LossRepair::record_partial_message(LinkId id) {
   update_timer();
 }
 
+void LossRepair::set_host_silent(LinkId id, bool is_silent) {
+  schedule_.set_host_silent(id, is_silent, Clock::now());
+  update_timer();
+}
+
+void LossRepair::repair_link(LinkId id) { send_probe(id, Clock::now()); }
+
 Duration LossRepair::estimate_round_trip_time(const Link& link) const {
   return link.get_descriptor() < 0 ? last_round_trip_time_ : link.get_round_trip_time();
 }
 
+void LossRepair::send_probe(LinkId id, TimePoint now) {
+  if (const auto link = links_.find(id); link != links_.end()) {
+    send_to_peer(*link->second, link->second->make_probe());
+  } else {
+    handshakes_.retry_connection(id, schedule_.is_lossy(now));
+  }
+}
+
 void LossRepair::send_probes() {
   const TimePoint now = Clock::now();
-  for (const LinkId id : schedule_.take_due_links(now)) {
-    if (const auto link = links_.find(id); link != links_.end()) {
-      send_to_peer(*link->second, link->second->make_probe());
-    } else {
-      handshakes_.retry_connection(id, schedule_.is_lossy(now));
-    }
-  }
+  for (const LinkId id : schedule_.take_due_links(now)) send_probe(id, now);
   timer_expiry_ = kNever;
   update_timer();
 }

@@ -30,14 +30,18 @@ class LossRepair {
   void add_link(const std::shared_ptr<Link>& link);
   void remove_link(const Link& link);
 
-  // As in ProbeSchedule.
-  void begin_wait(const Link& link);
+  // As in ProbeSchedule. `queue_delay` adds to the round trip of `link`.
+  void begin_wait(const Link& link, Duration queue_delay);
   void end_wait(LinkId id);
   void record_output(const Link& link);
   void record_partial_message(LinkId id);
+  void set_host_silent(LinkId id, bool is_silent);
+  // Probes the link now, whatever the budget. For a link that is known to have lost a packet.
+  void repair_link(LinkId id);
   Duration estimate_round_trip_time(const Link& link) const;
 
  private:
+  void send_probe(LinkId id, TimePoint now);
   void send_probes();
   void receive_datagrams();
   void handle_datagram(const Datagram& datagram);

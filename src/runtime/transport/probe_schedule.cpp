@@ -50,11 +50,20 @@ void ProbeSchedule::end_wait(LinkId link, TimePoint now) {
     return set_probe_time(*wait, now + get_first_delay(*wait, now));
   }
   remove_wait(link);
-  if (waits_.size() <= std::max<size_t>(max_link_count_ / kStragglerCountDivisor, 1))
-    schedule_stragglers(now);
+  schedule_stragglers(now);
+}
+
+void ProbeSchedule::set_host_silent(LinkId link, bool is_silent, TimePoint now) {
+  Wait* wait = find_wait(link);
+  if (wait == nullptr || std::exchange(wait->is_host_silent, is_silent) == is_silent) return;
+  is_silent ? ++silent_link_count_ : --silent_link_count_;
+  set_probe_time(*wait, wait->probe_time);
+  schedule_stragglers(now);
 }
 
 void ProbeSchedule::schedule_stragglers(TimePoint now) {
+  if (waits_.size() - silent_link_count_ > std::max<size_t>(max_link_count_ / kStragglerCountDivisor, 1))
+    return;
   for (auto& [link, wait] : waits_) {
     if (wait.probe_time == kNever || wait.unconfirmed_time != kNever) continue;
     const Duration interval = std::max((now - wait.start_time) / kStragglerIntervalDivisor,
@@ -69,9 +78,9 @@ void ProbeSchedule::remove_link(LinkId link) {
 }
 
 void ProbeSchedule::remove_wait(LinkId link) {
-  waits_.erase(link);
+  if (const auto entry = waits_.extract(link); entry && entry.mapped().is_host_silent) --silent_link_count_;
   if (!waits_.empty()) return;
-  wakeup_ = kNever;
+  wakeup_ = silent_wakeup_ = kNever;
   max_link_count_ = 0;
 }
 
@@ -79,6 +88,7 @@ void ProbeSchedule::record_connection(LinkId link, Duration round_trip_time, Tim
   last_probe_times_.erase(link);
   Wait* wait = find_wait(link);
   if (wait == nullptr) return;
+  set_host_silent(link, false, now);
   *wait = {.count = wait->count, .round_trip_time = round_trip_time, .start_time = now};
   record_output(link, now);
 }
@@ -124,25 +134,26 @@ std::vector<LinkId> ProbeSchedule::take_due_links(TimePoint now) {
   std::ranges::sort(due_links, std::greater());
   std::vector<LinkId> links;
   for (const auto& [unconfirmed_time, link] : due_links) {
-    if (now < get_budget_time()) break;
+    Wait& wait = waits_.at(link);
+    if (now < get_budget_time(wait.is_host_silent)) continue;
     refill_time_ = std::max(refill_time_, now) + kRefillInterval;
     links.push_back(link);
-    Wait& wait = waits_.at(link);
     last_probe_times_[link] = now;
     wait.unconfirmed_time = std::min(unconfirmed_time, now);
     const Duration interval =
         std::min((now - wait.unconfirmed_time) / kUnconfirmedIntervalDivisor, kMaxUnconfirmedInterval);
     wait.probe_time = now + std::max(interval, get_min_interval(wait, now));
   }
-  wakeup_ = kNever;
-  for (const auto& [link, wait] : waits_) wakeup_ = std::min(wakeup_, wait.probe_time);
+  wakeup_ = silent_wakeup_ = kNever;
+  for (auto& [link, wait] : waits_) set_probe_time(wait, wait.probe_time);
   return links;
 }
 
-TimePoint ProbeSchedule::get_budget_time() const {
-  const bool has_few_waits =
-      waits_.size() <= std::max(max_link_count_ / kReserveCountDivisor, kMinReserveLinkCount);
-  return refill_time_ - ((has_few_waits ? kMaxBurstProbeCount : kMaxEarlyProbeCount) - 1) * kRefillInterval;
+TimePoint ProbeSchedule::get_budget_time(bool is_host_silent) const {
+  const bool has_reserve =
+      !is_host_silent && waits_.size() - silent_link_count_ <=
+                             std::max(max_link_count_ / kReserveCountDivisor, kMinReserveLinkCount);
+  return refill_time_ - ((has_reserve ? kMaxBurstProbeCount : kMaxEarlyProbeCount) - 1) * kRefillInterval;
 }
 
 void ProbeSchedule::refill_budget(Duration time, TimePoint now) {
@@ -170,7 +181,8 @@ Duration ProbeSchedule::get_min_interval(const Wait& wait, TimePoint now) const 
 
 void ProbeSchedule::set_probe_time(Wait& wait, TimePoint time) {
   wait.probe_time = time;
-  wakeup_ = std::min(wakeup_, time);
+  TimePoint& wakeup = wait.is_host_silent ? silent_wakeup_ : wakeup_;
+  wakeup = std::min(wakeup, time);
 }
 
 }  // namespace tgfs

@@ -40,13 +40,18 @@ class ProbeSchedule {
   // The peer has answered a probe, and nothing is missing in either direction.
   void record_confirmation(LinkId link, TimePoint now);
   void record_loss(LinkId link, TimePoint now);
+  // A link whose host is silent gets only the probes that leave the reserve to the other links.
+  void set_host_silent(LinkId link, bool is_silent, TimePoint now);
   // Returns whether any link has lately lost a packet.
   bool is_lossy(TimePoint now) const { return now < lossy_until_; }
 
   // Returns the links that are to be probed now.
   std::vector<LinkId> take_due_links(TimePoint now);
   // No probe is due earlier.
-  TimePoint get_wakeup() const { return std::max(wakeup_, get_budget_time()); }
+  TimePoint get_wakeup() const {
+    return std::min(std::max(wakeup_, get_budget_time(false)),
+                    std::max(silent_wakeup_, get_budget_time(true)));
+  }
 
  private:
   struct Wait {
@@ -57,12 +62,13 @@ class ProbeSchedule {
     TimePoint sample_start_time = kNever;
     TimePoint probe_time = kNever;
     TimePoint unconfirmed_time = kNever;  // Of the first probe since the last confirmation.
+    bool is_host_silent = false;
   };
 
   Wait* find_wait(LinkId link);
   void remove_wait(LinkId link);
   // Returns the time from which the budget allows a probe.
-  TimePoint get_budget_time() const;
+  TimePoint get_budget_time(bool is_host_silent) const;
   void refill_budget(Duration time, TimePoint now);
   void schedule_stragglers(TimePoint now);
   Duration get_first_delay(const Wait& wait, TimePoint now) const;
@@ -73,12 +79,14 @@ class ProbeSchedule {
   // Until the confirmation. An entry outlasts its wait, because a queued probe is answered after the
   // response.
   absl::flat_hash_map<LinkId, TimePoint> last_probe_times_;
-  size_t max_link_count_ = 0;  // Of `waits_`, since it was last empty.
+  size_t max_link_count_ = 0;     // Of `waits_`, since it was last empty.
+  size_t silent_link_count_ = 0;  // Of `waits_`.
   Duration first_delay_ = kInitialFirstDelay;
   Duration confirmation_delay_{};  // From a probe to its answer, smoothed.
   TimePoint lossy_until_;
   TimePoint refill_time_;  // When the budget will be full again.
   TimePoint wakeup_ = kNever;
+  TimePoint silent_wakeup_ = kNever;  // For the links whose hosts are silent.
 };
 
 }  // namespace tgfs

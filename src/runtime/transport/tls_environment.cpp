@@ -140,7 +140,10 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver, pr
   void pause_background_messages(TimePoint end) override { background_sender_.pause_until(end); }
 
   void begin_response_wait(LinkId id) override {
-    if (const Link* link = find_link(id)) repair_.begin_wait(*link);
+    const Link* link = find_link(id);
+    if (link == nullptr) return;
+    repair_.begin_wait(*link, prober_.get_queue_delay());
+    if (is_host_confirmed_silent(*link)) repair_.set_host_silent(id, true);
   }
 
   void end_response_wait(LinkId id) override { repair_.end_wait(id); }
@@ -156,19 +159,29 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver, pr
 
   bool is_host_silent(LinkId id) override { return get_tcp_status(find_descriptor(id)).is_awaiting_host; }
 
-  Duration get_host_silence(LinkId id) override {
+  Duration get_link_silence(LinkId id) override {
+    if (const auto connector = connectors_.find(id); connector != connectors_.end())
+      return connector->second.get_host_silence();
     Link* link = find_link(id);
+    return link == nullptr || link->get_descriptor() < 0 ? Duration() : link->get_host_silence();
+  }
+
+  Duration get_host_silence(LinkId id) override {
+    const Link* link = find_link(id);
     if (link == nullptr) return {};
+    const Duration silence = get_link_silence(id);
     const Duration round_trip_time = repair_.estimate_round_trip_time(*link);
-    if (const auto position = connectors_.find(id); position != connectors_.end()) {
-      const Connector& connector = position->second;
-      return prober_.confirm_silence({connector.get_destination(), connector.get_host_silence(),
-                                      kMaxAcceptDelay + round_trip_time, round_trip_time});
-    }
-    const Duration silence = link->get_descriptor() < 0 ? Duration() : link->get_host_silence();
-    const Duration normal_silence = kMaxAcknowledgmentDelay + round_trip_time;
-    const auto peer = silence > normal_silence ? link->find_datagram_address() : std::nullopt;
-    return peer ? prober_.confirm_silence({*peer, silence, normal_silence, round_trip_time}) : silence;
+    const Duration normal_silence =
+        (connectors_.contains(id) ? kMaxAcceptDelay : kMaxAcknowledgmentDelay) + round_trip_time;
+    const auto peer = silence > normal_silence ? find_peer_address(*link) : std::nullopt;
+    const Duration host_silence =
+        peer ? prober_.confirm_silence({*peer, silence, normal_silence, round_trip_time}) : silence;
+    repair_.set_host_silent(id, peer && prober_.is_silent(*peer));
+    // A later packet has overtaken the link's output, so no queue holds that.
+    if (peer && silence <= HostProber::kMaxExplainedSilence &&
+        prober_.has_responded_since(*peer, get_time() - silence))
+      repair_.repair_link(id);
+    return host_silence;
   }
 
   bool is_link_congested(LinkId id) override {
@@ -255,6 +268,36 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver, pr
     return link == nullptr ? -1 : link->get_descriptor();
   }
 
+  std::optional<SocketAddress> find_peer_address(const Link& link) const {
+    if (const auto connector = connectors_.find(link.get_id()); connector != connectors_.end())
+      return connector->second.get_destination();
+    return link.get_descriptor() < 0 ? std::nullopt : link.find_datagram_address();
+  }
+
+  bool is_host_confirmed_silent(const Link& link) const {
+    if (!prober_.has_silent_hosts()) return false;
+    const std::optional<SocketAddress> peer = find_peer_address(link);
+    return peer && prober_.is_silent(*peer);
+  }
+
+  // Packets within this host bypass the queue of its network interface.
+  std::vector<HostProber::Reference> list_references() const {
+    std::multimap<Duration, HostProber::Reference> references;
+    for (const auto& [id, link] : links_) {
+      const auto peer = link->get_descriptor() < 0 ? std::nullopt : link->find_datagram_address();
+      if (!peer) continue;
+      SocketAddress own_address = get_local_address(link->get_descriptor());
+      own_address.set_port(peer->get_port());
+      if (own_address.to_string() != peer->to_string()) {
+        references.emplace(get_tcp_status(link->get_descriptor()).receive_idle_time,
+                           HostProber::Reference{*peer, link->get_round_trip_time()});
+      }
+    }
+    std::vector<HostProber::Reference> ordered_references;
+    for (const auto& [idle_time, reference] : references) ordered_references.push_back(reference);
+    return ordered_references;
+  }
+
   Link& add_link(LinkId id) {
     LinkObserver& observer = *this;
     return *(links_[id] = std::make_shared<Link>(id, loop_, config_.link, observer));
@@ -290,6 +333,12 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver, pr
 
   void handle_message(LinkId id, std::string_view message) override {
     has_new_input_ = true;
+    if (prober_.has_silent_hosts()) {
+      Link& link = *links_.at(id);
+      // A host that receives nothing can still send.
+      if (is_host_confirmed_silent(link) && link.get_host_silence() == Duration{})
+        prober_.record_response(*find_peer_address(link));
+    }
     if (machine_ != nullptr) machine_->handle_message(id, message);
   }
 
@@ -339,7 +388,7 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver, pr
   std::map<LinkId, Connector> connectors_;
   std::string datagram_address_;
   LossRepair repair_;
-  HostProber prober_{loop_, config_.listen_address};
+  HostProber prober_{loop_, config_.listen_address, [this] { return list_references(); }};
   std::vector<LinkId> retried_links_;  // Those that may have a spare connection, oldest first.
   BackgroundSender background_sender_{loop_};
   std::optional<WorkerPool> workers_;

@@ -1,5 +1,7 @@
 #include "runtime/transport/host_prober.h"
 
+#include <list>
+
 #include "full_listener.h"
 #include "loop_test_support.h"
 
@@ -22,7 +24,8 @@ class HostProberTest : public testing::Test {
   static constexpr Duration kUnconfirmedSilence = kNormalSilence + HostProber::kConfirmationTime;
   const SocketAddress loopback_ = SocketAddress::parse("127.0.0.1").value();
   std::unique_ptr<EventLoop> loop_ = create_event_loop();
-  HostProber prober_{*loop_, loopback_};
+  std::vector<HostProber::Reference> references_;
+  HostProber prober_{*loop_, loopback_, [this] { return references_; }};
 };
 
 TEST_F(HostProberTest, KernelRespondsForADaemonThatNeitherRunsNorSeesTheProbe) {
@@ -51,6 +54,45 @@ TEST_F(HostProberTest, FailedProbesConfirmTheSilence) {
     run_until(*loop_, [&] { return Clock::now() >= time; });
     ASSERT_EQ(confirm_silence(silent_host.get_address()), 400ms);
   }
+}
+
+TEST_F(HostProberTest, ShortSilenceIsConfirmedOnlyWhileAReferenceResponds) {
+  const FullListener silent_host("127.0.0.1");
+  const FullListener silent_reference("127.0.0.2");
+  references_ = {{silent_reference.get_address()}};
+  const auto is_confirmed = [&] {
+    return prober_.confirm_silence({silent_host.get_address(), 100ms, 45ms}) == 100ms;
+  };
+  const TimePoint end_time = Clock::now() + 100ms;
+  EXPECT_TRUE(run_until(*loop_, [&] { return is_confirmed() || Clock::now() >= end_time; }));
+  EXPECT_FALSE(is_confirmed());
+  const FileDescriptor listener = create_listening_socket(SocketAddress::parse("127.0.0.3").value()).value();
+  references_ = {{silent_host.get_address()}, {get_local_address(listener.get())}};
+  EXPECT_TRUE(run_until(*loop_, is_confirmed));
+}
+
+TEST_F(HostProberTest, LongSilenceNeedsNoReference) {
+  const FullListener silent_host("127.0.0.1");
+  const FullListener silent_reference("127.0.0.2");
+  references_ = {{silent_reference.get_address()}};
+  EXPECT_TRUE(run_until(*loop_, [&] { return confirm_silence(silent_host.get_address()) == 400ms; }));
+}
+
+TEST_F(HostProberTest, OtherResponseEndsTheSilence) {
+  const FullListener silent_host("127.0.0.1");
+  ASSERT_TRUE(run_until(*loop_, [&] { return confirm_silence(silent_host.get_address()) == 400ms; }));
+  prober_.record_response(silent_host.get_address());
+  EXPECT_EQ(confirm_silence(silent_host.get_address()), kUnconfirmedSilence);
+}
+
+TEST_F(HostProberTest, HostThatAwaitsASocketIsProbedWithoutAnotherCall) {
+  std::list<FullListener> silent_hosts;
+  for (size_t index = 0; index < 2 * HostProber::kMaxSocketCount; ++index)
+    confirm_silence(silent_hosts.emplace_back(fmt::format("127.0.0.{}", index + 2)).get_address());
+  const FileDescriptor listener = create_listening_socket(loopback_).value();
+  const SocketAddress peer = get_local_address(listener.get());
+  confirm_silence(peer);
+  EXPECT_TRUE(run_until(*loop_, [&] { return !prober_.is_silent(peer); }));
 }
 
 TEST_F(HostProberTest, SilenceBeyondTheBoundOfSocketsIsNotDoubted) {

@@ -117,6 +117,17 @@ TEST_F(ProbeScheduleTest, LostLinksDoNotTakeTheProbesOfAnother) {
   EXPECT_EQ(schedule_.take_due_links(now_).at(0), kLinkCount + 1);
 }
 
+TEST_F(ProbeScheduleTest, SilentHostsLeaveTheReserveToAnotherLink) {
+  begin_waits();
+  for (LinkId link = 1; link <= kLinkCount; ++link) schedule_.set_host_silent(link, true, now_);
+  EXPECT_GT(advance_time(1s), 0);
+  schedule_.begin_wait(kLinkCount + 1, {}, now_);
+  int64_t probe_count = 0;
+  for (const TimePoint end_time = now_ + 100ms; now_ < end_time; now_ += 1ms)
+    probe_count += std::ranges::count(schedule_.take_due_links(now_), kLinkCount + 1);
+  EXPECT_GE(probe_count, 6);
+}
+
 TEST_F(ProbeScheduleTest, StragglersAreProbedSoonAfterTheOtherResponses) {
   begin_waits();
   advance_time(1ms);
