@@ -98,8 +98,10 @@ void LinkMonitor::record_evidence(Duration now, const LinkEvidence& evidence, co
     if (now - silence_start_ >= timing.get_host_timeout()) state_ = LinkState::kLost;
     return;
   }
-  // The front end confirms a relay's report of silence, but not of lateness.
-  const bool may_lack_probe = !is_late() && evidence.host_silence >= kMinLateness + evidence.round_trip_time;
+  // Invariant: lateness starts only once the daemon's host has the probe. The front end confirms a relay's
+  // report of silence, but not of lateness.
+  const bool may_lack_probe = !is_late() && std::max(evidence.host_silence, evidence.link_silence) >=
+                                                kMinLateness + evidence.round_trip_time;
   if (probe_time_ && (evidence.is_in_transit || may_lack_probe)) probe_time_ = now;
   const Duration lateness = now - probe_time_.value_or(now) - evidence.load_delay -
                             evidence.round_trip_time * (has_response_ ? 1 : 1 + kHandshakeRoundTripCount);

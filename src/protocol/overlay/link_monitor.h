@@ -31,6 +31,7 @@ struct LinkEvidence {
   Duration round_trip_time{};  // An upper estimate.
   Duration load_delay{};       // As PeerTable::get_load_delay.
   Duration queue_delay{};      // For how long a congested network may hold an acknowledgment.
+  Duration link_silence{};     // As Environment::get_link_silence.
 };
 
 class LinkMonitor {

@@ -219,14 +219,20 @@ Peer* PeerTable::record_message(LinkId link) {
   }
   const Duration previous_time = std::exchange(message_time_, get_running_time());
   record_recovery(peer.monitor.find_silence_start());
-  if (const auto delay = peer.monitor.record_message(message_time_))
-    probe_delay_ += (std::min(*delay, timing_.heartbeat_interval) - probe_delay_) / kSmoothingDivisor;
+  if (const auto delay = peer.monitor.record_message(message_time_)) record_probe_delay(*delay);
   peer.overdue_probe.reset();
   peer.is_bypassed = false;
   if (peer.health != Health::kUp) update_health(peer);
   if (!peer.report) handle_report(peer, {});
   if (message_time_ - previous_time >= timing_.suspect_timeout) reset_silent_peers();
   return &peer;
+}
+
+// Load delays many probes, whereas one daemon that was paused says nothing about the others.
+void PeerTable::record_probe_delay(Duration delay) {
+  const Duration max_delay =
+      std::min(get_load_delay() + 2 * timing_.get_keepalive_interval(), timing_.heartbeat_interval);
+  probe_delay_ += (std::min(delay, max_delay) - probe_delay_) / kSmoothingDivisor;
 }
 
 // A silence that ends soon was that of a queue. Its bypass has added to the queue, and would cause more.
@@ -284,6 +290,7 @@ void PeerTable::check_peer(Peer& peer) {
                           queue_delay_};
     evidence.is_in_transit = (monitor.has_probe() || evidence.host_silence > Duration{}) &&
                              environment_.is_link_congested(peer.link);
+    if (monitor.has_probe()) evidence.link_silence = environment_.get_link_silence(peer.link);
     const auto silence_start = monitor.find_silence_start();
     monitor.record_evidence(running_time_, evidence, timing_);
     if (!monitor.is_silent()) record_recovery(silence_start);
@@ -320,7 +327,11 @@ void PeerTable::remove_unused_peers(Duration min_unused_time) {
 bool PeerTable::start_tick() {
   const TimePoint now = environment_.get_time();
   if (now < next_tick_) return false;
-  running_time_ = get_running_time(now);
+  const Duration elapsed_time = get_running_time(now) - running_time_;
+  running_time_ += elapsed_time;
+  // Replies stand for heartbeats, so a busy session has no probes that would correct an old estimate.
+  probe_delay_ -=
+      probe_delay_ / std::max<int64_t>(timing_.heartbeat_interval / std::max(elapsed_time, Duration(1)), 2);
   last_tick_ = now;
   next_tick_ = peers_.empty() ? kNever : now + timing_.heartbeat_interval / 4;
   return true;

@@ -26,6 +26,7 @@ struct Peer {
   Duration reply_time{};                    // Of the last reply to any request.
   Duration overload_end{};                  // Until then, the peer is not asked to be a proxy.
   std::optional<Duration> refusal_time;     // Of the first refused connection after its last message.
+  std::optional<Duration> lateness_start;   // Of a relay that was hedged for it, until its next message.
   std::optional<Duration> round_trip_time;  // Of its last link that has had a response.
   std::optional<AwaitedResponse> overdue_probe;
   RoutePointer sent_route;
@@ -107,6 +108,7 @@ class PeerTable {
     return now - message_time_ <= 3 * timing_.get_keepalive_interval();
   }
   void check_peer(Peer& peer);
+  void record_probe_delay(Duration delay);
   void record_recovery(std::optional<Duration> silence_start);
   void reset_silent_peers();
   void update_health(Peer& peer);

@@ -1,6 +1,8 @@
 #include "protocol/overlay/router.h"
 
 #include <algorithm>
+#include <span>
+
 #include "base/common/event_log.h"
 
 namespace tgfs {
@@ -192,6 +194,11 @@ RangeSet Router::find_unhedged_targets(const Gather& gather, size_t index, const
 bool Router::handle_message(LinkId link, Message& message) {
   Peer* peer = peers_.record_message(link);
   if (peer == nullptr) return false;
+  if (const auto start_time = std::exchange(peer->lateness_start, std::nullopt)) {
+    // The hedge was needless, even if it has ended the gather.
+    const Duration silence = peer->monitor.get_message_time() - *start_time;
+    if (silence < timing_.hedge_delay) hedge_policy_.record_silence(silence);
+  }
   if (auto* reply = std::get_if<Reply>(&message)) {
     handle_reply(*peer, *reply);
   } else if (auto* report = std::get_if<HealthReport>(&message)) {
@@ -459,6 +466,16 @@ bool Router::may_be_in_transit(const Gather& gather, const Peer& peer, const Rou
          environment_.is_link_congested(peer.link);
 }
 
+bool Router::has_responsive_ancestor(const Gather& gather, size_t index) {
+  const RangeSet targets = gather.attempts[index].awaited & gather.pending;
+  return std::ranges::any_of(std::span(gather.attempts).first(index), [&](const Attempt& attempt) {
+    if (!attempt.is_hedged || !attempt.awaited.includes(targets)) return false;
+    const Peer& peer = peers_.use_peer(attempt.get_receiver());
+    return !peer.is_bypassed && !peer.monitor.is_silent() &&
+           peers_.get_running_time() - peer.monitor.get_message_time() < hedge_policy_.get_delay();
+  });
+}
+
 void Router::hedge_relays(Gather& gather) {
   const TimePoint time = environment_.get_time();
   const Duration now = peers_.get_running_time(time);
@@ -473,12 +490,16 @@ void Router::hedge_relays(Gather& gather) {
       const Duration delay = std::max(hedge_policy_.get_delay(), peers_.get_load_delay());
       if (silence < delay) peers_.request_tick(time + delay - silence);
       if (silence < delay || may_be_in_transit(gather, peer, *attempt.route, silence)) continue;
+      // Until its host has acknowledged the probe, the cause may be a queue, to which a hedge would add.
+      if (silence < timing_.hedge_delay && environment_.get_link_silence(peer.link) > Duration{}) continue;
       if (gather.request.operation.size() > kMaxCongestedHedgeBytes &&
           environment_.is_link_congested(peer.link)) {
         attempt.send_time = now;
         continue;
       }
     }
+    // That relay makes its own bypasses. A needless hedge would otherwise cause one for each level below it.
+    if (has_responsive_ancestor(gather, index)) continue;
     // Load does not silence a host, and another operation's hedge has already opened the links.
     const bool may_be_overloaded = !peer.is_bypassed && !peer.monitor.is_silent();
     const bool is_urgent = !gather.request.is_health_check && is_overdue(gather, *attempt.route, silence);
@@ -493,6 +514,7 @@ void Router::hedge_relays(Gather& gather) {
     if (may_be_overloaded) {
       hedge_policy_.record_hedge(time, route->children.size());
       gather.hedged_relay = route;
+      peer.lateness_start = now - silence;
     }
     ++counters_.hedge_count;
     log_event("bypassing the relay at {}, which is silent for {}", peer.daemon->address,

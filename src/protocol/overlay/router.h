@@ -139,6 +139,8 @@ class Router {
   void retry_failed_attempts(Gather& gather);
   void update_stragglers(Gather& gather);
   void probe_awaited_peers(Gather& gather);
+  // Returns whether a relay above that of the attempt has responded again since it was bypassed.
+  bool has_responsive_ancestor(const Gather& gather, size_t index);
   void hedge_relays(Gather& gather);
   void hedge_last_targets(Gather& gather);
   bool may_be_in_transit(const Gather& gather, const Peer& peer, const Route& route, Duration silence) const;

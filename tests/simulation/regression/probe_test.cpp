@@ -26,11 +26,11 @@ TEST_F(ProbeTest, ShortSilenceDelaysTheNextBypassForAWhile) {
     const bool is_bypassed = get_counter("front_end_hedges") > earlier_count;
     network_.unblock_route(kFrontEndHost, kUpperRelay);
     EXPECT_EQ(get_outcomes(read), "ok=0-15");
-    scheduler_.run_for(1s);
+    scheduler_.run_for(2s);  // The simulated link's silence ends with its next heartbeat.
     return is_bypassed;
   };
   EXPECT_TRUE(is_bypassed_within(90ms));
-  EXPECT_FALSE(is_bypassed_within(90ms));
+  for (int count = 1; count < 20; ++count) EXPECT_FALSE(is_bypassed_within(90ms)) << count;
   for (int count = 0; count < 200; ++count) wait_for_result(recorder_.read_group(group));
   EXPECT_TRUE(is_bypassed_within(90ms));
 }
@@ -60,6 +60,50 @@ TEST_F(ProbeTest, EarlyReadAfterANodeHangsEndsEarly) {
   EXPECT_EQ(get_outcomes(read), "ok=2-15 timed_out=0-1");
   EXPECT_LT(get_latency(read), 650ms);
   EXPECT_LT(get_latency(recorder_.read_group(group)), 30ms);
+}
+
+TEST_F(ProbeTest, EarlyReadAwaitsANodeWhoseLinkHasLostTheProbe) {
+  Group& group = open_group({.skips_stragglers = true});
+  network_.enable_probe_responses(kNode0);
+  network_.isolate_hosts({kNode0}, 1s);
+  EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15");
+}
+
+TEST_F(ProbeTest, NodeThatWasPausedDoesNotDelayTheEarlyReadForAnother) {
+  Group& group = open_group({.skips_stragglers = true});
+  pause_daemon(kNode1);
+  wait_for_result(recorder_.read_group(group));
+  scheduler_.run_for(1s);
+  resume_daemon(kNode1);
+  scheduler_.run_for(10ms);
+  pause_daemon(kNode0);
+  const Operation& read = recorder_.read_group(group);
+  EXPECT_EQ(get_outcomes(read), "ok=2-15 timed_out=0-1");
+  EXPECT_LT(get_latency(read), 700ms);
+}
+
+TEST_F(ProbeTest, RelayIsNotLateWhileAQueueMayHoldTheProbe) {
+  Group& group = open_group();
+  for (int count = 0; count < 20; ++count) wait_for_result(recorder_.read_group(group));
+  network_.enable_probe_responses(kUpperRelay);
+  network_.block_route(kUpperRelay, kFrontEndHost);
+  const Operation& read = recorder_.read_group(group);
+  scheduler_.run_for(200ms);
+  EXPECT_EQ(get_counter("front_end_hedges"), 0);
+  EXPECT_EQ(get_outcomes(read), "ok=0-15");
+  EXPECT_LT(get_latency(read), 300ms);
+}
+
+TEST_F(ProbeTest, NeedlessHedgeCausesNoFurtherOne) {
+  Group& group = open_group();
+  get_process(0).delay = 500ms;
+  network_.block_route(kFrontEndHost, kLeafRelay);
+  pause_daemon(kUpperRelay);
+  const Operation& read = recorder_.read_group(group);
+  ASSERT_TRUE(scheduler_.run_until([&] { return get_counter("front_end_hedges") == 1; }, 1s));
+  resume_daemon(kUpperRelay);
+  EXPECT_EQ(get_outcomes(read), "ok=0-15");
+  EXPECT_EQ(get_counter("front_end_hedges"), 1);
 }
 
 TEST_F(ProbeTest, EarlyReadSkipsAStuckMemberButNotItsNode) {

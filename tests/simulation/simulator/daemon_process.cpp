@@ -137,13 +137,18 @@ void DaemonProcess::end_response_wait(LinkId link) {
 
 bool DaemonProcess::is_host_silent(LinkId link) {
   const auto found = links_.find(link);
-  return found != links_.end() && network_.get_host_silence(found->second.socket) >= 200ms;
+  return found != links_.end() && network_.get_link_silence(found->second.socket) >= 200ms;
 }
 
 Duration DaemonProcess::get_host_silence(LinkId link) {
+  const Duration silence = get_link_silence(link);
+  return silence > Duration{} && network_.answers_probes(links_.at(link).socket) ? Duration() : silence;
+}
+
+Duration DaemonProcess::get_link_silence(LinkId link) {
   const auto found = links_.find(link);
   if (found == links_.end() || found->second.response_wait_count == 0) return {};
-  return network_.get_host_silence(found->second.socket);
+  return network_.get_link_silence(found->second.socket);
 }
 
 void DaemonProcess::run_blocking(std::function<void()> work, std::function<void()> on_done) {

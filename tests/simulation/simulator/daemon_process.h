@@ -61,6 +61,7 @@ class DaemonProcess final : public Environment {
   void end_response_wait(LinkId link) override;
   bool is_host_silent(LinkId link) override;
   Duration get_host_silence(LinkId link) override;
+  Duration get_link_silence(LinkId link) override;
   void run_blocking(std::function<void()> work, std::function<void()> on_done) override;
   void request_exit(Status status) override;
 

@@ -165,7 +165,7 @@ void Network::deliver_packet(const Socket& receiver, const Packet& packet) {
   }
 }
 
-Duration Network::get_host_silence(const Socket& socket) const {
+Duration Network::get_link_silence(const Socket& socket) const {
   const bool has_backlog = !socket->incoming.empty() || !socket.get_peer()->incoming.empty();
   if (socket->silence_start == kNever || (!is_cut(socket) && !has_backlog)) return {};
   return scheduler_.get_time() - socket->silence_start + 1ns;

@@ -98,8 +98,11 @@ class Network {
   void add_latency(HostIndex host, Duration latency) { added_latencies_[host] += latency; }
   void set_host_loads(std::vector<HostLoad> loads) { host_loads_ = std::move(loads); }
 
-  // As Environment::get_host_silence. Acknowledgments need the route in both directions.
-  Duration get_host_silence(const Socket& socket) const;
+  // The kernel of `host` answers probes from now on, even while a blocked route holds its links' packets.
+  void enable_probe_responses(HostIndex host) { probed_hosts_.insert(host); }
+  bool answers_probes(const Socket& socket) const { return probed_hosts_.contains(socket.get_peer()->host); }
+  // As Environment::get_link_silence. Acknowledgments need the route in both directions.
+  Duration get_link_silence(const Socket& socket) const;
 
   // Delivers the packets that have arrived for `process` while it was paused.
   void deliver_unread(const DaemonProcess& process);
@@ -124,6 +127,7 @@ class Network {
   std::unordered_map<std::string, DaemonProcess*> listeners_;
   std::multiset<std::pair<HostIndex, HostIndex>> blocked_routes_;
   std::list<std::set<HostIndex>> isolated_hosts_;
+  std::set<HostIndex> probed_hosts_;
   std::vector<Socket> blocked_sockets_;
   std::vector<Socket> unread_sockets_;
   std::vector<Socket> damaged_sockets_;
