@@ -10,3 +10,38 @@ One machine has at most 32,768 PIDs and 128 GiB, so it can't answer these:
 4. There, how long does the read take during which a machine is lost, and do later reads recover?
 
 Machines with four cores were [too noisy](packet-loss.md) for the last two. So these runs use 32 machines with eight cores, and one for the front end and the client.
+
+The machines were virtual, with a tunnel for a network. Their hosts took up to twice as much CPU time from some of them as those used, and the floor itself took 140 ms
+at 160,000 nodes, against 57 on an earlier cluster. So only ratios within one cluster mean anything. The first cluster also found [lost joins](join-handshakes.md#lost-joins).
+
+## The first read at 160,000 nodes
+
+The target is 1.5 times a later read. **It is missed:** on 06ac1127 the first read took 2,243 and 2,390 ms in two launches, and later ones 268-434. 0.4.0 took 2,042 and 312.
+
+**Profile.** The front end used 280 ms of CPU time for the first read, and 88 for a later one. One machine took 59,000 page faults during the first read, 11.5 a daemon, and 700
+during a later one. Its hottest new function was `post_alloc_hook`, which clears memory that the virtual machine touches for the first time. Of a node server's 11 faults, 8
+map code, because `fork` copies no page tables of files. Two grow the stack, and one is in static data.
+
+**Roofline.** A first read must also expand the path, build the member table and fetch the 40 stacks. Without nearly all faults it takes 1.4-1.7 times the CPU time of a later one (below).
+
+| design, 1,000 nodes on two loaded cores, three launches | faults a node | first read, us a node | later reads |
+| --- | --- | --- | --- |
+| None | 6.9-10.0 | 117-138 | 62-79 |
+| **A read of `system/version` at the end of the launch** | 2.5 | 103-117 | 60-74 |
+| [Each daemon maps its code and grows its stack at its start](alternatives/prefault-at-start.patch) | 1.6 | 105-126 | 66-82 |
+
+`tgfs up` has the first design, but can't apply it with `--front-end-only`. Done by hand at 160,000 nodes, that read took 1,018 ms and the first read then 682, once. So it
+moves the cost into the launch. The second design gains no more, and would make each real node read 12 MB of code from a shared file system.
+
+## Lost machines at 160,000 nodes
+
+One client read continuously while machines were cut off for 12 s, on 06ac1127. Healthy reads took 200-600 ms. Only the nodes of the lost machines were ever absent.
+
+| lost | that read, ms | with `stragglers=skip` | the next reads |
+| --- | --- | --- | --- |
+| The machine with all five top relays | 3,577 | 3,290 | 229-2,279 |
+| Three machines, with 15,000 nodes | 4,844 | 5,731, of which the open succeeded | 219-991, and once 5,215 |
+
+**The targets of H + 1.2 s and H + 250 ms are missed here,** although they hold at 16,000 nodes. The times include the unknown delay with which the cut reached all machines.
+Each node needs its own evidence, and each relay has at most 128 links for that, so we infer that the time grows with the number of lost nodes. Results were complete
+again 1.3 to 3.1 s after the end of a cut, and every node was back below its own relay.
