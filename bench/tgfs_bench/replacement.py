@@ -17,6 +17,7 @@ from tgfs_testing.standby import find_front_end_processes, signal_processes, sta
 
 MIN_UPTIME_S = 0.2  # A supervisor delays the successor of a front end that has only just started.
 READER_COUNT = 4
+ROUND_COUNT = 12  # With and without a standby in turn. The latency drifts by more than their difference.
 
 
 @contextlib.contextmanager
@@ -91,7 +92,7 @@ def measure_takeovers(client: TimedClient, arguments: argparse.Namespace) -> Jso
     latencies_s: dict[str, list[float]] = {"lost_host": [], "kill": [], "pause": []}
     primary: Session = client.cluster
     with contextlib.ExitStack() as stack:
-        for _ in range(3):
+        for _ in range(ROUND_COUNT):
             figures["no_standby"].append(client.sample_reads(arguments.samples, includes_open=True))
             with contextlib.closing(Session()) as standby:
                 start_standby(standby, primary)
