@@ -34,3 +34,5 @@ message, as before.
 
 `up` is not yet a loop toward the plan: it refuses a running session, and after a recovery it starts node servers only if none is left. With the
 table, it could log in to just the hosts that are down. That changes released behavior, and several recovery cases rely on a dead node staying dead.
+It also needs each host's identity in the record. A host that was down at the launch can be a second name of a running one, which only a launch of both
+detects, and two node servers there would deliver each signal twice.

@@ -18,7 +18,8 @@ tunnel takes a new ID there, the gateway resets the stream, and `Channel` restor
 After 1.5 s of silence the tunnel dials again, but keeps the old link until the new one has responded. A slow link therefore costs a login, and no data.
 After a kill of ssh, a read on an open descriptor took 0.15-0.16 s (three runs, in namespaces of one loaded host). After the loss of the front end's host it took 4.95-4.97 s, as
 long as for a client that was connected to the standby already. That was the takeover after a cut of only the host's input, which
-[standby.md](standby.md) has fixed.
+[standby.md](standby.md) has fixed. With two nodes, three runs each, a cut in both directions then took 2.44-2.55 s and one of the input 2.58-2.92.
+The tunnel checked the silence only at its heartbeats. With an exact timer, they take 2.13-2.17 and 2.37-2.57 s, with a login of 0.15 s.
 
 ## Deadlines
 

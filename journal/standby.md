@@ -99,3 +99,20 @@ nodes the noise hid any difference: 79-116, 84-105 and 100-107.
 
 A first run at 16,000 nodes, in which healthy reads took 300 ms, ended at its second or third takeover with an error whose text was lost. The 12
 takeovers of two later runs, which the table has, all gave complete reads.
+
+Under a defined load, four readers without a pause, at 16,000 nodes on 30 cores beside compilations at idle priority; p50 and worst of three, in ms:
+
+| fault | first run | second run |
+| --- | --- | --- |
+| The front end is killed. | 308, 318 | |
+| It is stopped. | 2,573, 2,672 | |
+| Its host is lost. | 1,858, 1,866 | 1,880, 2,169 |
+| It is killed with its supervisor. | 1,982, 1,985 | 1,951, 2,053 |
+| Both are stopped. | 2,761, 2,820 | 2,812, 2,918 |
+
+Three rounds of the healthy job again decided nothing: with a standby, it took 1.12, 0.92 and 0.96 times as long. Twelve rounds of eight reads did. The
+median of their p50s is 71.7 ms without a standby (70.1-82.4), 72.9 with one (68.2-77.2), and 81.0 forwarded (77.0-90.3). The supervisor costs nothing that
+`bench/run compare-cpu` can measure: 77.3 us a node with it, and 77.8 with `--no-restart`, in three clusters of 2,000 nodes each.
+
+The history checker's scenario passed 69 of 70 recordings with timeouts of 5 and 0.3 s. In the other, seed 30 for 20 s, a healthy node was late for 4 s while relays
+were cut off from half of the hosts, long after the takeover.
