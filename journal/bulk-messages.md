@@ -65,4 +65,26 @@ Pacing had given 123-354 ms on a machine whose reads alone took 34-62, and in th
 | 0.4.0 (20-23 reads) | 1.5-2.1 | 1.7-2.2 | 105-121 | 733-850 |
 | Pauses (231-255 reads) | 1.5-1.9 | 2.8-4.2 | 48-51 | 182-231 |
 
-The next step is to let those two requests, and the nodes' file writes, yield to a read as well.
+## The tail beside a copy
+
+A timeline of the reads within each copy, and CPU samples by the time since a read's start, showed five causes. Each row adds one change. The runs are single, on four cores of a
+loaded Xeon, with 80 to 200 reads; times are in ms.
+
+| nodes | cause | change | beside the copy: p50 / p90 / p99 | alone: p50 / p99 |
+| --- | --- | --- | --- | --- |
+| 1,000, ext4 | | None | 54 / 149 / 489 | 29 / 45 |
+| | The open, the last write and the close make all nodes work at once. The close frees the old file on the event loops, and travels with the next read. | A leaf relay sends all requests of an `upload/` group in the background. The last write frees the old file. | 43 / 89 / 181 | 20 / 31 |
+| 1,000, tmpfs | A read that outlasts its pause takes three times as long. | It asks for four times its expected duration, and a `PauseLimit` to the relays returns the rest. | 48 / 59 / 76 | 25 / 34 |
+| 2,000, tmpfs | | The same | 116 / 187 / 314 | 43 / 55 |
+| | **Each open plus read crossed the tree twice,** because any pending write dropped the open's sample. | A write to `upload/` does not. | 65 / 117 / 158 | 39 / 42 |
+| | The pause waits in run queues behind relays that send for a whole time slice. | A sleep of 20 us after each link | 49 / 72 / 161 | 39 / 44 |
+| | The same | The sleep is 16 times the relay's scheduling delay above 3 ms. | 49 / 63 / 85 | 47 / 60 |
+
+**Wrong guesses.** We took the constant factor of two for cold caches, until the samples showed two waves of digests. A smoothed scheduling delay reacts too late at the start
+of each part (p99 110-122). Without the minimal sleep, the p99 was 200. `sched_yield` was as good as that sleep, but costs a time slice beside a spinning rank. Short time slices for the relays gained nothing.
+
+Threads at idle priority were not built: one TLS stream carries both kinds of messages, and ranks that spin on every core would starve the copy.
+
+The sleeps apply only for 250 ms after a pause. Otherwise a copy alone on an oversubscribed host would give its time to processes that do not back off. So an isolated read still meets long run queues.
+
+A link that waits for its turn now has no stall timeout: at many nodes, a part can take longer than those 10 s.

@@ -38,12 +38,11 @@ class Environment {
   // overtake them, so no other message may depend on one. Does nothing if `link` is closed.
   virtual void send_bulk_message(LinkId link, std::string_view message) { send_message(link, message); }
   // Sends the bulk message that consists of `head` and `payload`, but not during a pause. Links can share
-  // their copy of `payload`.
+  // their copy of `payload`. A small one can overtake a large one.
   virtual void send_background_message(LinkId link, std::string_view head, std::string_view payload) {
     send_bulk_message(link, std::string(head).append(payload));
   }
-  // Lets the background messages of all links wait until `end`, or the end of an earlier call if that is
-  // later.
+  // Lets the background messages of all links wait until `end`, which replaces that of an earlier call.
   virtual void pause_background_messages(TimePoint /*end*/) {}
   // For AwaitedResponse. The calls come in pairs, and do nothing if `link` is closed.
   virtual void begin_response_wait(LinkId /*link*/) {}

@@ -609,9 +609,11 @@ void GroupManager::write_group(GroupHandle handle, WriteRequest request, Callbac
   // Invariant: a group has one pending operation, and a stored first read is one.
   first_reads_.discard_stored_read(handle);
   // Recorded at the call, before the write waits in its queue, so no sample that it could follow stays valid.
-  first_reads_.record_write_start();
+  // An upload only replaces a regular file, which no stack shows.
+  const bool may_change_stacks = !is_upload_path(open_handle->path);
+  if (may_change_stacks) first_reads_.record_write_start();
   auto send_write =
-      [this, handle, membership = open_handle->membership,
+      [this, handle, may_change_stacks, membership = open_handle->membership,
        cancellation_count = open_handle->cancellation_count,
        write = WriteOperation{open_handle->files, std::move(request), open_handle->write_tag}, deadlines,
        format = options.format, on_done = hold_reservation(open_handle->own_memory, std::move(on_done))](
@@ -622,9 +624,9 @@ void GroupManager::write_group(GroupHandle handle, WriteRequest request, Callbac
             found != handles_.end() && found->second.cancellation_count != cancellation_count;
         start_write(coordinator_, write_fence_, membership, std::move(write),
                     is_canceled ? coordinator_.compute_deadlines({}) : deadlines,
-                    [this, leave_queue, leave_window, format, on_done](uint64_t operation,
-                                                                       const Accounting& accounting) {
-                      first_reads_.record_write_end();
+                    [this, may_change_stacks, leave_queue, leave_window, format, on_done](
+                        uint64_t operation, const Accounting& accounting) {
+                      if (may_change_stacks) first_reads_.record_write_end();
                       leave_window();
                       leave_queue();
                       on_done(render_write_report(operation, accounting, format));

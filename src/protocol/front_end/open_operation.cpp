@@ -171,7 +171,8 @@ void start_open(Coordinator& coordinator, JobHistory& history, const OpenParamet
                       if (context->states) context->states->add_state(nodes, state);
                       return Status();
                     },
-                .on_done = std::move(report_group)};
+                .on_done = std::move(report_group),
+                .opens_upload = is_upload_path(path)};
   std::get<OpenOperation>(open.body).survey_kind = path.options.survey_kind;
   std::get<OpenOperation>(open.body).memory_use = memory_use;
   std::get<OpenOperation>(open.body).needs_directory =

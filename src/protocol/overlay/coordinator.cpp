@@ -28,6 +28,13 @@ bool is_isolated(const HealthReport& report, const Route& route, uint32_t fan_ou
          std::ranges::count(report.faults, Health::kDown, &Fault::health) == 0;
 }
 
+// Returns 0 unless `body` reads or writes a group.
+uint64_t get_group(const OperationBody& body) {
+  if (const auto* read = std::get_if<ReadOperation>(&body)) return read->files.group;
+  const auto* write = std::get_if<WriteOperation>(&body);
+  return write != nullptr ? write->files.group : 0;
+}
+
 }  // namespace
 
 Coverage make_violated_coverage(const RangeSet& targets, const Error& violation) {
@@ -454,6 +461,7 @@ void Coordinator::add_group(uint64_t group) {
 void Coordinator::remove_group(uint64_t group) {
   ++session_.version;
   session_.open_groups.erase(group);
+  upload_groups_.erase(group);
 }
 
 Deadlines Coordinator::compute_deadlines(Duration timeout, bool skips_stragglers) {
@@ -485,10 +493,13 @@ GatherId Coordinator::start_exchange(Exchange exchange) {
   } else {
     const double node_fraction = static_cast<double>(targets.size()) /
                                  static_cast<double>(std::max(targets.size(), roster_.get_nodes().size()));
-    const Duration write_pause =
-        write_pauses_.begin_operation(id, {exchange.body, node_fraction, exchange.deadlines.end}, get_time());
-    environment_.pause_background_messages(get_time() + write_pause);
-    const Operation operation{session_, exchange.operation_number, std::move(exchange.body), write_pause};
+    if (exchange.opens_upload) upload_groups_.insert(exchange.operation_number);
+    const bool is_upload = exchange.opens_upload || upload_groups_.contains(get_group(exchange.body));
+    const Duration write_pause = write_pauses_.begin_operation(
+        id, {exchange.body, node_fraction, exchange.deadlines.end, is_upload}, get_time());
+    environment_.pause_background_messages(write_pauses_.get_pause_end());
+    const Operation operation{session_, exchange.operation_number, std::move(exchange.body), write_pause,
+                              is_upload};
     // The gather keeps this route, so a retry cannot reach a node server that has replaced the first target.
     GatherRequest request{.operation = encode_value(operation),
                           .route = route_,
@@ -551,7 +562,10 @@ void Coordinator::cancel_exchange(GatherId id) {
   if (entry.empty()) return;
   cancel_timer(entry.mapped()->deadline_timer);
   stragglers_.erase(id);
-  write_pauses_.end_operation(id, get_time());
+  if (const TimePoint now = get_time(); write_pauses_.end_operation(id, now)) {
+    environment_.pause_background_messages(write_pauses_.get_pause_end());
+    send_pause_limit(environment_, router_.get_peers(), *route_, {write_pauses_.get_pause_end() - now});
+  }
   router_.cancel_gather(id);
 }
 

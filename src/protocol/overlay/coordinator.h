@@ -53,6 +53,7 @@ struct Exchange {
   // Replaces `on_state` for a receiver that needs the nodes of each state.
   std::function<Status(const RangeSet& nodes, std::string_view state)> on_covered_state;
   std::function<void(Coverage)> on_done;
+  bool opens_upload = false;  // It opens a group in `upload/`.
 
   bool is_health_check() const { return std::holds_alternative<HealthCheckOperation>(body); }
 };
@@ -191,6 +192,7 @@ class Coordinator final : public StateMachine {
   Router router_;
   FailureDetector detector_;
   WritePauses write_pauses_;
+  RangeSet upload_groups_;                     // Of the open groups.
   std::map<GatherId, Stragglers> stragglers_;  // Of the exchanges that have any.
   RangeSet checked_nodes_;                     // The targets of the pending health checks.
   TimePoint recheck_time_;

@@ -24,6 +24,10 @@ inline bool has_node_selector(const Path& path) {
   return !is_merged_path(path) && path.components.size() > 1 && path.components[1].is_selector;
 }
 
+inline bool is_upload_path(const Path& path) {
+  return !is_merged_path(path) && has_literal_component(path, 2, "upload");
+}
+
 // For a directory of a process that has a file for each expression.
 inline bool is_expression_directory(std::string_view name) {
   return name == "globals" || name == "values" || name == "summaries";

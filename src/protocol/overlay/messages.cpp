@@ -7,7 +7,14 @@ constexpr size_t kMaxControlBytes = size_t{16} << 10;
 // Above the labels of a read of 5 million ranks, which must not wait behind fetched contents.
 constexpr size_t kMaxResultBytes = size_t{256} << 10;
 
-[[gnu::noinline]] void send_large_request(Environment& environment, LinkId link, Request request) {
+// A small request of an upload is cheap for a relay, but makes each node create, flush or rename a file.
+bool is_background_request(const Request& request) {
+  const bool is_large = request.operation.size() > kMaxControlBytes;
+  if (!request.route) return is_large || is_upload_operation(request.operation);
+  return is_large && request.route->encoded.empty();  // The link's next route is encoded against this one.
+}
+
+[[gnu::noinline]] void send_background_request(Environment& environment, LinkId link, Request request) {
   const std::string_view operation = std::exchange(request.operation, {});
   std::string head = encode_value(Message(std::move(request)));
   head.pop_back();  // The size of the empty operation, which is the last field.
@@ -22,10 +29,8 @@ constexpr size_t kMaxResultBytes = size_t{256} << 10;
 void send_message(Environment& environment, LinkId link, const Message& message) {
   constexpr size_t kTypicalMessageBytes = 768;
   const auto* request = std::get_if<Request>(&message);
-  // The next route on the link is encoded against this one.
-  if (request != nullptr && request->operation.size() > kMaxControlBytes &&
-      (!request->route || request->route->encoded.empty()))
-    return send_large_request(environment, link, *request);
+  if (request != nullptr && is_background_request(*request))
+    return send_background_request(environment, link, *request);
   std::string bytes;
   bytes.reserve(kTypicalMessageBytes);
   ByteWriter(bytes).write(message);

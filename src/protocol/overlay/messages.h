@@ -170,6 +170,13 @@ struct Exit {
   TGFS_FIELDS(incarnation, stop_policy)
 };
 
+// A parent to a relay, after the read that began a pause of writes. See WritePauses.
+struct PauseLimit {
+  Duration remaining_time{};
+
+  TGFS_FIELDS(remaining_time)
+};
+
 // A standby to a relay or node server, which answers with a ContactReport.
 struct ContactQuery {};
 
@@ -191,9 +198,9 @@ struct StandbyFrame {
   TGFS_FIELDS(bytes)
 };
 
-using Message =
-    std::variant<Request, Reply, Heartbeat, HealthReport, Join, JoinReply, Exit, QueryRequest, QueryReply,
-                 JoinBatch, JoinReplyBatch, EventNotice, ContactQuery, ContactReport, StandbyFrame>;
+using Message = std::variant<Request, Reply, Heartbeat, HealthReport, Join, JoinReply, Exit, QueryRequest,
+                             QueryReply, JoinBatch, JoinReplyBatch, EventNotice, ContactQuery, ContactReport,
+                             StandbyFrame, PauseLimit>;
 
 void send_message(Environment& environment, LinkId link, const Message& message);
 

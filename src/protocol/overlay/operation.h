@@ -261,8 +261,12 @@ struct Operation {
   uint64_t number = 0;
   OperationBody body;
   Duration write_pause{};  // For how long each relay then forwards no large write. See WritePauses.
+  bool is_upload = false;  // It is on a group in `upload/`. Its requests to nodes wait as a large write does.
 
-  TGFS_FIELDS(session, number, body, write_pause)
+  TGFS_FIELDS(is_upload, session, number, body, write_pause)
 };
+
+// Returns the field `is_upload` of an encoded Operation.
+inline bool is_upload_operation(std::string_view encoded) { return encoded.starts_with('\1'); }
 
 }  // namespace tgfs

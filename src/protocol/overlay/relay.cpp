@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/overlay/merge.h"
+#include "protocol/overlay/write_pauses.h"
 
 namespace tgfs {
 namespace {
@@ -61,7 +62,7 @@ void Relay::handle_request(LinkId link, Request& request, Operation& operation) 
   (*memory)->force_size(held_bytes);
 
   const TimePoint now = get_environment().get_time();
-  get_environment().pause_background_messages(now + operation.write_pause);
+  if (operation.write_pause > Duration()) set_pause_end(std::max(pause_end_, now + operation.write_pause));
   const GatherId gather = next_gather_++;
   ForwardedRequest& forwarded = requests_[gather];
   forwarded = {.link = link,
@@ -82,6 +83,20 @@ void Relay::handle_request(LinkId link, Request& request, Operation& operation) 
                                .is_host_lost = request.is_host_lost};
   gather_request.classify_operation(forwarded.operation);
   router_.start_gather(gather, std::move(gather_request));
+}
+
+void Relay::set_pause_end(TimePoint end) {
+  pause_end_ = end;
+  get_environment().pause_background_messages(end);
+}
+
+// Relays with different plans can form a cycle, so only a limit that has an effect is passed on.
+void Relay::limit_pause(LinkId link, PauseLimit limit) {
+  const TimePoint end = get_environment().get_time() + limit.remaining_time;
+  const auto parent = parents_.find(link);
+  if (end >= pause_end_ || parent == parents_.end() || !parent->second.route) return;
+  set_pause_end(end);
+  send_pause_limit(get_environment(), router_.get_peers(), *parent->second.route, limit);
 }
 
 void Relay::refuse_request(LinkId link, const Request& request, const Operation& operation,
@@ -231,6 +246,8 @@ bool Relay::handle_child_message(LinkId link, Message& message) {
     joins_.add_joins(link, std::move(*joins));
   } else if (auto* replies = std::get_if<JoinReplyBatch>(&message)) {
     joins_.forward_replies(std::move(*replies));
+  } else if (const auto* limit = std::get_if<PauseLimit>(&message)) {
+    limit_pause(link, *limit);
   } else if (!router_.handle_message(link, message)) {
     return false;
   }

@@ -61,6 +61,8 @@ class Relay final : public ChildDaemon {
   // `route` is the previous route on the link, and becomes the new one.
   RoutePointer resolve_route(LinkId link, const std::optional<RouteReference>& reference,
                              RoutePointer& route);
+  void set_pause_end(TimePoint end);
+  void limit_pause(LinkId link, PauseLimit limit);
   void refuse_request(LinkId link, const Request& request, const Operation& operation, const Error& error);
   std::optional<QuerySource> find_parent(GatherId gather) const;
   void handle_result(GatherId gather, PartialResult result, const RangeSet& declined, bool is_last);
@@ -81,6 +83,7 @@ class Relay final : public ChildDaemon {
   std::map<GatherId, ForwardedRequest> requests_;
   GatherId next_gather_ = 1;
   TimePoint report_time_ = kNever;
+  TimePoint pause_end_;  // See WritePauses.
 };
 
 }  // namespace tgfs

@@ -62,9 +62,15 @@ std::shared_ptr<Upload> share_upload(const std::string& node_name, uint64_t orde
   return upload;
 }
 
+FileLookup unpin_target(FileLookup lookup) {
+  lookup.target = std::make_shared<const Location>(Location{lookup.target->parent, lookup.target->name});
+  return lookup;
+}
+
 class UploadedFile final : public ExportedEntry {
  public:
-  using ExportedEntry::ExportedEntry;
+  explicit UploadedFile(const FileLookup& lookup)
+      : ExportedEntry(unpin_target(lookup)), target_(lookup.target) {}
 
   Status write(const WriteRequest& request, Blocking blocking) override {
     if (!get_lookup().is_writable) return make_read_only_error();
@@ -112,12 +118,16 @@ class UploadedFile final : public ExportedEntry {
     header_ = *header;
     header_size_ = next_offset_ - data.size();
     if (header_.key) upload_ = share_upload(get_lookup().node_name, get_ordering_key(), header_);
+    LocationPointer target = std::move(target_);
     if (std::exchange(upload_->has_started, true)) return upload_->status;
-    return StagedFile::create_for(get_lookup().target, header_.mode).map([this](auto staged) {
+    return StagedFile::create_for(std::move(target), header_.mode).map([this](auto staged) {
       upload_->staged = std::move(staged);
     });
   }
 
+  // Null after the header. Only the staged file then pins the old file, so the last write frees it on a
+  // worker thread. A close would do so on the event loops of all nodes at once.
+  LocationPointer target_;
   PinnedFile file_{get_ordering_key(), nullptr};  // Moves later opens of `files/` to the new file.
   UploadHeader header_;
   uint64_t header_size_ = 0;
@@ -127,8 +137,6 @@ class UploadedFile final : public ExportedEntry {
 
 }  // namespace
 
-EntryPointer make_uploaded_file(FileLookup lookup) {
-  return std::make_shared<UploadedFile>(std::move(lookup));
-}
+EntryPointer make_uploaded_file(FileLookup lookup) { return std::make_shared<UploadedFile>(lookup); }
 
 }  // namespace tgfs

@@ -85,6 +85,9 @@ void Link::send_background_message(std::string_view head, std::string_view paylo
   if (!is_open_ || is_finishing_output_) return;
   if (const Status status = check_message_size(head.size() + payload.size()); !status)
     return schedule_failure(status.error());
+  // A small request must not wait for another client's large one on a slow link.
+  if (payload.size() <= kMaxPlaintextBytes && queued_byte_count_ > kMaxPlaintextBytes)
+    return send_message(std::string(head).append(payload));
   is_background_ = true;
   queue_bulk_message(head, payload);
 }
@@ -220,7 +223,8 @@ void Link::start_stall_timer() {
   has_flushed_bytes_ = false;
   stall_timer_ = loop_.create_timer([this] {
     if (stream_) flush_queue();  // This process may be the one that was paused.
-    if (has_flushed_bytes_) return start_stall_timer();
+    const bool awaits_own_turn = stream_ && has_background_output() && send_queue_.empty();
+    if (has_flushed_bytes_ || awaits_own_turn) return start_stall_timer();
     schedule_failure({ENOBUFS, fmt::format("the peer has not read {} queued bytes", queued_byte_count_)});
   });
   stall_timer_->set_expiry(Clock::now() + config_.stall_timeout);

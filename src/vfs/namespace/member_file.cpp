@@ -402,7 +402,7 @@ void resolve_file_traits(GroupService& service, const Path& path, int flags, boo
     if (path.options.has_offset) traits.write_offset = path.options.range.offset;
   }
   traits.is_followed = !is_merged_path(path) && has_literal_component(path, 2, "follow");
-  traits.is_uploaded = !is_merged_path(path) && has_literal_component(path, 2, "upload");
+  traits.is_uploaded = is_upload_path(path);
   traits.has_events = is_group && is_event_group(path);
   if (is_group || kind != PathKind::kUnknown) return on_done(traits);
   service.stat_path(

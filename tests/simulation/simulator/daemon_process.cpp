@@ -111,6 +111,23 @@ void DaemonProcess::send_bulk_message(LinkId link, std::string_view message) {
   send_packet(link, Packet::Kind::kBulkMessage, message);
 }
 
+void DaemonProcess::send_background_message(LinkId link, std::string_view head, std::string_view payload) {
+  background_messages_.emplace_back(link, std::string(head).append(payload));
+  flush_background_messages();
+}
+
+void DaemonProcess::pause_background_messages(TimePoint end) {
+  if (std::exchange(background_pause_end_, end) == end) return;
+  scheduler_.schedule_at(std::max(end, get_time()) - clock_offset_,
+                         [this] { run_task([this] { flush_background_messages(); }); });
+}
+
+void DaemonProcess::flush_background_messages() {
+  if (get_time() < background_pause_end_) return;
+  for (const auto& [link, message] : std::exchange(background_messages_, {}))
+    send_bulk_message(link, message);
+}
+
 void DaemonProcess::send_packet(LinkId link, Packet::Kind kind, std::string_view message) {
   const auto found = links_.find(link);
   if (found == links_.end()) return;

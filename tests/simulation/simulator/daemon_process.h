@@ -56,6 +56,8 @@ class DaemonProcess final : public Environment {
   LinkId open_link(const std::string& address) override;
   void send_message(LinkId link, std::string_view message) override;
   void send_bulk_message(LinkId link, std::string_view message) override;
+  void send_background_message(LinkId link, std::string_view head, std::string_view payload) override;
+  void pause_background_messages(TimePoint end) override;
   void close_link(LinkId link) override;
   void begin_response_wait(LinkId link) override;
   void end_response_wait(LinkId link) override;
@@ -75,6 +77,7 @@ class DaemonProcess final : public Environment {
   };
 
   void send_packet(LinkId link, Packet::Kind kind, std::string_view message);
+  void flush_background_messages();
   void terminate(bool should_flush, bool should_notify_peers);
 
   Scheduler& scheduler_;
@@ -89,6 +92,8 @@ class DaemonProcess final : public Environment {
   bool is_paused_ = false;
   bool is_measuring_cpu_time_ = false;
   Usage usage_;
+  TimePoint background_pause_end_;
+  std::vector<std::pair<LinkId, std::string>> background_messages_;
   std::function<void(const Status&)> on_exit_;
   std::vector<std::function<void()>> paused_tasks_;
   std::unique_ptr<StateMachine> state_machine_;

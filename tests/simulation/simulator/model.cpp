@@ -138,9 +138,26 @@ Model::Model(Scheduler& scheduler, const ModelOptions& options)
   }
 }
 
+class Model::UploadEntry final : public Entry {
+ public:
+  UploadEntry(Model& model, uint32_t node) : model_(model), node_(node) {}
+
+  Attributes get_attributes() const override { return {FileType::kFile, /*is_writable=*/true}; }
+  Status write(const WriteRequest& request, Blocking /*blocking*/) override {
+    model_.on_upload(node_, request.data);
+    return {};
+  }
+
+ private:
+  Model& model_;
+  uint32_t node_;
+};
+
 EntryPointer Model::create_root(uint32_t node) {
   const NamedEntry jobs{"jobs", make_fixed_directory({{"sim", std::make_shared<JobDirectory>(*this, node)}})};
-  const NamedEntry own_directory{get_node_name(node), make_fixed_directory({jobs})};
+  const NamedEntry upload{"upload",
+                          make_fixed_directory({{"file", std::make_shared<UploadEntry>(*this, node)}})};
+  const NamedEntry own_directory{get_node_name(node), make_fixed_directory({jobs, upload})};
   std::vector<NamedEntry> files;
   if (has_data_file(node))
     files.push_back({"file", make_generated_file([](Blocking) { return std::string("data"); })});

@@ -59,7 +59,7 @@ class Model {
   Model(Scheduler& scheduler, const ModelOptions& options);
 
   // Returns the tree of a new node server: `jobs/sim/RANK/{stack,status,ctl}`, also below `nodes/NAME/` and
-  // as `views/job/`.
+  // as `views/job/`, and `nodes/NAME/upload/file`.
   EntryPointer create_root(uint32_t node);
 
   // Ends the process of `rank`, if it has one, and starts a new one on `node`.
@@ -84,10 +84,12 @@ class Model {
   // Called before a write takes effect.
   std::function<void(const ModelProcess&, OperationIndex)> on_write = [](const ModelProcess&,
                                                                          OperationIndex) {};
+  std::function<void(uint32_t node, const std::string& data)> on_upload;
 
  private:
   class JobDirectory;
   class ProcessEntry;
+  class UploadEntry;
 
   struct Node {
     std::map<uint32_t, ModelProcess*> live_processes;  // By rank.

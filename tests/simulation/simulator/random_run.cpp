@@ -2,6 +2,7 @@
 
 #include "simulator/fault_injector.h"
 #include "simulator/random_client.h"
+#include "simulator/upload_client.h"
 
 namespace tgfs::simulation {
 namespace {
@@ -26,7 +27,7 @@ ClusterOptions draw_cluster_options(Scheduler& scheduler, uint64_t seed) {
 }
 
 void run_fault_phase(Scheduler& scheduler, Model& model, FaultInjector& injector,
-                     std::span<RandomClient> clients) {
+                     std::span<RandomClient> clients, UploadClient* upload) {
   const auto duration = scheduler.draw_one<Duration>({1s, 4s, 10s});
   const TimePoint end_time = scheduler.get_time() + duration;
   const uint32_t fault_percent = scheduler.draw_one({3, 10, 30});
@@ -39,6 +40,7 @@ void run_fault_phase(Scheduler& scheduler, Model& model, FaultInjector& injector
     }
   };
   for (RandomClient& client : clients) client.schedule_actions(end_time, on_action);
+  if (upload != nullptr) upload->schedule_actions(end_time);
   scheduler.run_for(duration + kMaxFaultDuration);
 }
 
@@ -91,9 +93,11 @@ RunResult run_seed(uint64_t seed, bool is_tracing, bool has_overload) {
   for (uint32_t rank = 0; rank < cluster.get_options().model.rank_count; ++rank) {
     cluster.get_model().get_latest_process(rank).needs_worker = scheduler.draw_percent(worker_percent);
   }
+  UploadClient upload(scheduler, cluster, recorder.get_history());
   try {
     cluster.launch();
-    run_fault_phase(scheduler, cluster.get_model(), injector, clients);
+    run_fault_phase(scheduler, cluster.get_model(), injector, clients,
+                    has_overload && seed % 2 == 1 ? &upload : nullptr);
     check_recovery(scheduler, cluster, recorder);
   } catch (const std::exception& error) {
     scheduler.check(false, "exception: {}", error.what());
@@ -106,6 +110,7 @@ RunResult run_seed(uint64_t seed, bool is_tracing, bool has_overload) {
         result.counts[name] = count;
     }
   }
+  if (has_overload) result.counts["uploaded_parts"] = upload.get_ok_count();
   for (const Operation& operation : recorder.get_history().operations) {
     ++result.counts["operations"];
     for (const auto& [member, outcome] : operation.outcomes) ++result.counts[outcome];

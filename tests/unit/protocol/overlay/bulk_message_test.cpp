@@ -21,7 +21,7 @@ RoutePointer make_relay_route(uint64_t node_incarnation) {
                      .children = {node}});
 }
 
-TEST(BulkMessage, OnlyLargePayloadsWithoutANewRouteCanBeOvertaken) {
+TEST(BulkMessage, OnlyUploadsAndLargePayloadsWithoutANewRouteCanBeOvertaken) {
   const auto is_bulk = [](const Message& message) {
     FakeEnvironment environment;
     send_message(environment, kParentLink, message);
@@ -32,6 +32,10 @@ TEST(BulkMessage, OnlyLargePayloadsWithoutANewRouteCanBeOvertaken) {
   EXPECT_TRUE(is_bulk(Request{.operation = payload}));
   EXPECT_TRUE(is_bulk(Request{.route = RouteReference{}, .operation = payload}));
   EXPECT_FALSE(is_bulk(Request{.route = RouteReference{.encoded = "route"}, .operation = payload}));
+  const std::string upload = encode_value(Operation{.is_upload = true});
+  EXPECT_TRUE(is_bulk(Request{.operation = upload}));
+  EXPECT_FALSE(is_bulk(Request{.route = RouteReference{}, .operation = upload}));
+  EXPECT_FALSE(is_bulk(Request{.operation = encode_value(Operation{.session = {.epoch = 1}})}));
   EXPECT_FALSE(is_bulk(Heartbeat{.route = RouteReference{.encoded = payload}}));
   EXPECT_FALSE(is_bulk(Reply{.is_admitted = true}));
   EXPECT_FALSE(is_bulk(Reply{.result = {.state = payload}}));

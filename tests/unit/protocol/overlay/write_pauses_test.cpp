@@ -18,11 +18,15 @@ class WritePausesTest : public testing::Test {
     return id_;
   }
 
-  // Returns the pause of the read.
+  Duration begin_read(double node_fraction = 1) {
+    return pauses_.begin_operation(++id_, {ReadOperation(), node_fraction, now_ + 5s}, now_);
+  }
+
+  // Returns the length of the read's pause.
   Duration run_read(Duration duration, double node_fraction = 1) {
-    const Duration pause = pauses_.begin_operation(++id_, {ReadOperation(), node_fraction, now_ + 5s}, now_);
-    pauses_.end_operation(id_, now_ += duration);
-    return pause;
+    const TimePoint start = now_;
+    const Duration pause = begin_read(node_fraction);
+    return pauses_.end_operation(id_, now_ += duration) ? pauses_.get_pause_end() - start : pause;
   }
 
   void train_duration(Duration duration) {
@@ -42,10 +46,28 @@ TEST_F(WritePausesTest, OnlyAReadBesideALargeWriteHasAPause) {
   const Duration pause = run_read(80ms);
   EXPECT_GE(pause, 79ms);
   EXPECT_LE(pause, 160ms);
-  EXPECT_LT(run_read(1ms, /*node_fraction=*/0.01), 2ms);
+  now_ += 80ms;
+  EXPECT_LT(run_read(1ms, /*node_fraction=*/0.01), 4ms);
   pauses_.end_operation(write, now_);
   now_ += 2s;
   EXPECT_EQ(run_read(80ms), Duration());
+}
+
+TEST_F(WritePausesTest, PauseLastsUntilTheEndOfTheLastRead) {
+  train_duration(50ms);
+  begin_write(1 << 20);
+  EXPECT_GE(begin_read(), 150ms);
+  const uint64_t first_read = id_;
+  begin_read();
+  EXPECT_FALSE(pauses_.end_operation(first_read, now_ += 50ms));
+  EXPECT_TRUE(pauses_.end_operation(id_, now_ += 70ms));
+  EXPECT_LE(pauses_.get_pause_end(), now_ + 10ms);
+}
+
+TEST_F(WritePausesTest, UploadCarriesThePauseOfAnEarlierRead) {
+  train_duration(50ms);
+  EXPECT_EQ(begin_read(), Duration());
+  EXPECT_GE(pauses_.begin_operation(++id_, {OpenOperation(), 1, now_ + 5s, /*is_upload=*/true}, now_), 50ms);
 }
 
 TEST_F(WritePausesTest, ContinuousReadsLeaveAWriteAThirdOfTheTime) {
@@ -88,6 +110,10 @@ TEST(WritePauses, RelayPausesForTheTimeOfTheRequest) {
                                       .targets = route->nodes,
                                       .operation = encode_value(operation)})));
   EXPECT_EQ(environment.pause_end, environment.now + 30ms);
+  for (const Duration limit : {10ms, 20ms}) {
+    relay.handle_message(1, encode_value(Message(PauseLimit{limit})));
+    EXPECT_EQ(environment.pause_end, environment.now + 10ms);
+  }
 }
 
 }  // namespace

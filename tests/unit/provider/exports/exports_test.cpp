@@ -165,6 +165,19 @@ TEST_F(ExportsTest, UploadInstallsAtTheLastByte) {
   EXPECT_EQ(fs::status(directory_ / "file").permissions(), fs::perms(0700));
 }
 
+TEST_F(ExportsTest, UploadReleasesTheOldFileBeforeItsClose) {
+  const auto is_old_file_open = [this] {
+    return std::ranges::any_of(fs::directory_iterator("/proc/self/fd"), [this](const auto& entry) {
+      std::error_code error;
+      return fs::read_symlink(entry, error) == directory_ / "file (deleted)";
+    });
+  };
+  write_file("file", "old");
+  const EntryPointer upload = open_path(node_, "upload/rw/file").value();
+  EXPECT_EQ(write_path(upload, "", {"3\nnew", WriteMode::kAtOffset, 0}), "ok");
+  EXPECT_FALSE(is_old_file_open());
+}
+
 TEST_F(ExportsTest, IncompleteUploadChangesNothing) {
   write_file("file", "old");
   const EntryPointer upload = open_path(node_, "upload/rw/file").value();

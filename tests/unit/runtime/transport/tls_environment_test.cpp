@@ -7,6 +7,7 @@
 
 #include "environment_test_support.h"
 #include "full_listener.h"
+#include "runtime/transport/background_sender.h"
 #include "runtime/transport/tcp_socket.h"
 
 namespace tgfs {
@@ -84,17 +85,45 @@ TEST_F(TlsEnvironmentTest, PauseHoldsOnlyBackgroundMessages) {
   EXPECT_TRUE(server_.messages.back() == "head" + payload);
 }
 
-TEST_F(TlsEnvironmentTest, BackgroundMessageFollowsTheLongestPause) {
+TEST_F(TlsEnvironmentTest, BackgroundMessageFollowsTheLatestPause) {
   const LinkId link = establish_link(client_);
   const std::string payload = make_pattern(300'000);
   const TimePoint end = Clock::now() + 60ms;
   client_.environment->pause_background_messages(end - 30ms);
   client_.environment->send_background_message(link, "head", payload);
+  client_.environment->pause_background_messages(end + 1h);
   client_.environment->pause_background_messages(end);
-  client_.environment->pause_background_messages(end - 50ms);
   ASSERT_TRUE(wait_for_messages(server_, 1));
   EXPECT_GE(Clock::now(), end);
   EXPECT_TRUE(server_.messages.front() == "head" + payload);
+}
+
+TEST_F(TlsEnvironmentTest, SmallBackgroundMessageDoesNotWaitForALargeOne) {
+  const LinkId link = establish_link(client_);
+  const std::string payload = make_pattern(300'000);
+  client_.environment->send_background_message(link, "head", payload);
+  client_.environment->send_background_message(link, "head", "small");
+  ASSERT_TRUE(wait_for_messages(server_, 2));
+  EXPECT_TRUE(server_.messages == std::vector<std::string>({"headsmall", "head" + payload}));
+}
+
+TEST_F(TlsEnvironmentTest, PauseIsNoStallOfThePeer) {
+  Peer client(*loop_, {.link = {.stall_timeout = 20ms}});
+  const LinkId link = establish_link(client);
+  const TimePoint end = Clock::now() + 100ms;
+  client.environment->pause_background_messages(end + 1h);
+  client.environment->send_background_message(link, "head", make_pattern(100'000));
+  const auto timer = loop_->create_timer([] {});
+  timer->set_expiry(end);
+  ASSERT_TRUE(run_until(*loop_, [&] { return Clock::now() >= end; }));
+  EXPECT_TRUE(client.environment->is_link_congested(link));  // A closed link is not.
+}
+
+TEST(BackgroundSender, BacksOffOnlyFromALongRunQueueAfterAPause) {
+  EXPECT_EQ(compute_send_backoff(50ms, /*time_since_pause=*/1s), Duration());
+  EXPECT_LT(compute_send_backoff(1ms, 10ms), 100us);
+  EXPECT_GT(compute_send_backoff(5ms, 10ms), 5ms);
+  EXPECT_LE(compute_send_backoff(1h, 10ms), 100ms);
 }
 
 TEST_F(TlsEnvironmentTest, BacklogToAHostExplainsTheSilenceOfOnlyItsOtherLinks) {
