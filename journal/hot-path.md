@@ -1,6 +1,6 @@
 # The hot path, and what is left of it
 
-Continues [daemon-profile.md](daemon-profile.md). The targets were an open plus read within 1.5 times the floor at 16,000 nodes, twice the
+Continues [daemon-profile.md](daemon-profile.md), and [read-targets.md](read-targets.md) has later figures. The targets were an open plus read within 1.5 times the floor at 16,000 nodes, twice the
 speed of tuned MRNet at 4,096, and the training job within twice its floor. **All three are missed.**
 
 ## Method
