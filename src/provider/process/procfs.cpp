@@ -84,4 +84,12 @@ bool is_owned_by_current_user(pid_t pid) {
   return stat(fmt::format("/proc/{}", pid).c_str(), &status) == 0 && status.st_uid == geteuid();
 }
 
+std::optional<Duration> read_cpu_time(pid_t pid) {
+  // The clock ID of clock_getcpuclockid(3), which would cost a second system call.
+  const auto clock = static_cast<clockid_t>(~static_cast<unsigned>(pid) << 3U | 2U);
+  timespec time{};
+  if (clock_gettime(clock, &time) != 0) return std::nullopt;
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
 }  // namespace tgfs::process

@@ -11,6 +11,7 @@
 #include "base/common/file_descriptor.h"
 #include "base/common/lines.h"
 #include "base/common/parsing.h"
+#include "base/common/time.h"
 
 namespace tgfs::process {
 
@@ -68,5 +69,8 @@ Result<std::vector<std::pair<pid_t, uint64_t>>> list_id_entries(const char* path
 
 // Whether the effective user of `pid` is this process's.
 bool is_owned_by_current_user(pid_t pid);
+
+// Returns the sum of all threads, or nothing if the process does not exist.
+std::optional<Duration> read_cpu_time(pid_t pid);
 
 }  // namespace tgfs::process

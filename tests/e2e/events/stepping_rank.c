@@ -4,6 +4,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <time.h>
 #include <unistd.h>
 
 volatile long step_count;
@@ -25,6 +26,16 @@ static void* wait_for_step(void* pipe_ends) {
   return NULL;
 }
 
+// Runs until the process has used `seconds` more of CPU time.
+static void spin_for(double seconds) {
+  for (const double end_time = clock() + seconds * CLOCKS_PER_SEC; clock() < end_time;) continue;
+}
+
+static void* repeat_steps(void* argument) {
+  while (usleep(10000) == 0) take_step();
+  return argument;
+}
+
 int main(void) {
   int pipe_ends[2];
   pthread_t thread;
@@ -35,6 +46,11 @@ int main(void) {
     if (strcmp(line, "step\n") == 0) take_step();
     if (strcmp(line, "thread\n") == 0 && write(pipe_ends[1], "x", 1) != 1) return 1;
     while (strcmp(line, "loop\n") == 0) take_step();
+    if (strcmp(line, "spin\n") == 0) {
+      spin_for(0.3);
+      if (pthread_create(&thread, NULL, repeat_steps, NULL) != 0) return 1;
+      spin_for(600);
+    }
     if (strcmp(line, "handle\n") == 0) signal(SIGSEGV, raise_again);
     if (strcmp(line, "fault\n") == 0) write_to_null();
     if (strcmp(line, "abort\n") == 0) abort();

@@ -105,6 +105,13 @@ def test_breakpoint_holds_each_hit_until_its_release(job):
 
 
 @run_in_pid_namespace
+def test_new_thread_of_a_spinning_process_is_held(job):
+    job.write_command("break take_step")
+    send_line(job.ranks[1], "spin")
+    job.expect_events("1: breakpoint take_step")
+
+
+@run_in_pid_namespace
 def test_bad_locations_are_refused_with_the_cause(job):
     assert job.get_refusal("break no_such_function").startswith(
         "ENOENT: no loaded native code has a function"

@@ -8,6 +8,7 @@
 
 #include "provider/process/breakpoints/hardware_breakpoint.h"
 #include "provider/process/polling.h"
+#include "provider/process/stop_poll_filter.h"
 
 namespace tgfs::process {
 namespace {
@@ -50,6 +51,7 @@ class HeldProcess {
       : process_(std::move(process)), server_(server), leases_{id} {}
 
   Status apply_request(const HolderRequest& request) {
+    is_only_waiting_ = false;
     if (!request.path.empty()) path_ = request.path;
     const Breakpoint& changed = request.breakpoint;
     const std::vector<ActiveBreakpoint> previous = breakpoints_;
@@ -76,9 +78,16 @@ class HeldProcess {
   }
 
   // `events` are those of its descriptors. Returns whether it is still needed.
-  bool poll_process(int events) {
+  // `last_pid` is the ID that the kernel has last given to a thread, or empty if that is unknown.
+  bool poll_process(int events, const std::string& last_pid) {
     if (events == 0 && Clock::now() < poll_time_) return true;
     poll_time_ = Clock::now() + kPollInterval;
+    // A thread has its ID before it is listed, so two polls follow each new ID.
+    const bool may_have_new_thread = last_pid.empty() || last_pid != last_pids_[1];
+    last_pids_ = {last_pid, last_pids_[0]};
+    if (!poll_filter_.needs_read(Clock::now(), read_cpu_time(process_->get_pid())) && events == 0 &&
+        is_only_waiting_ && !may_have_new_thread)
+      return true;
     if (process_->has_exited()) return false;
     const ThreadStatus main_thread = read_tracee_status(process_->get_pid()).value_or(ThreadStatus());
     const bool is_running = main_thread.state == 'R' || main_thread.state == 'S';
@@ -100,6 +109,10 @@ class HeldProcess {
       end_breakpoints([](const auto&) { return true; });
     const bool has_other_stop = main_thread.state == 'T' && !leases_.resumes_at_exit;
     arm_resumption(!registers_.empty() && !has_other_stop);
+    is_only_waiting_ =
+        is_running && !has_leases_ && std::ranges::all_of(breakpoints_, [](const auto& breakpoint) {
+          return breakpoint.hold_expiry == kNever;
+        });
     return !breakpoints_.empty() || has_leases_;
   }
 
@@ -262,6 +275,9 @@ class HeldProcess {
   WatchedProcess leases_;
   bool has_leases_ = false;
   TimePoint poll_time_;
+  StopPollFilter poll_filter_;
+  std::array<std::string, 2> last_pids_;  // At the previous two polls, the later first.
+  bool is_only_waiting_ = false;          // Only a stop or a new thread needs a poll.
   ResumeAtExit low_resumption_;
   ResumeAtExit high_resumption_;
   std::vector<ActiveBreakpoint> breakpoints_;
@@ -282,6 +298,7 @@ Status apply_request(HeldProcesses& processes, const HolderRequest& request, con
 void run_breakpoint_holder(const StopHolder& server, pid_t server_pid) {
   prepare_watchdog_process();
   HeldProcesses processes;
+  const FileDescriptor last_pid_file(open("/proc/sys/kernel/ns_last_pid", O_RDONLY | O_CLOEXEC));
   std::string buffer(kMaxHolderMessageBytes, '\0');
   for (;;) {
     std::vector<pollfd> descriptors{{kHolderRequestDescriptor, POLLIN}};
@@ -294,12 +311,14 @@ void run_breakpoint_holder(const StopHolder& server, pid_t server_pid) {
          static_cast<int>((processes.empty() ? kIdlePollInterval : kPollInterval).count()));
     // A tracer, which shares the node server's descriptors, can outlive it.
     if ((descriptors.front().revents & POLLHUP) != 0 || getppid() != server_pid) break;
+    std::string last_pid(15, '\0');
+    last_pid.resize(std::max<ssize_t>(pread(last_pid_file.get(), last_pid.data(), last_pid.size(), 0), 0));
     size_t index = 1;
     auto position = processes.begin();
     for (const size_t end_index : end_indexes) {
       int events = 0;
       for (; index < end_index; ++index) events |= descriptors[index].revents;
-      const bool is_needed = position->second.poll_process(events);
+      const bool is_needed = position->second.poll_process(events, last_pid);
       if (!is_needed) position->second.send_report({});
       position = is_needed ? std::next(position) : processes.erase(position);
     }

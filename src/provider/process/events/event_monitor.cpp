@@ -154,6 +154,9 @@ void EventMonitor::observe_process(MonitoredProcess& monitored, bool is_first_ob
   if (publisher.has_exited()) return;
   const uint64_t change_count = monitored.change_count;
   const bool was_stopped = publisher.is_stopped();
+  if (!monitored.poll_filter.needs_read(Clock::now(), read_cpu_time(monitored.process->get_pid())) &&
+      !was_stopped && monitored.stopped_poll_count == 0)
+    return;
   lock.unlock();
   const auto is_stopped = read_is_stopped(*monitored.process, was_stopped);
   const int wait_status = is_stopped ? 0 : read_wait_status(*monitored.process, monitored.pidfd);

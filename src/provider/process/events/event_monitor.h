@@ -7,6 +7,7 @@
 
 #include "base/common/event_count.h"
 #include "provider/entry/event_publisher.h"
+#include "provider/process/stop_poll_filter.h"
 #include "provider/process/stop_state.h"
 
 namespace tgfs::process {
@@ -35,6 +36,7 @@ class EventMonitor {
     EventPublisher publisher;
     uint64_t change_count = 0;  // An observation that overlaps a change is outdated.
     int stopped_poll_count = 0;
+    StopPollFilter poll_filter;
     bool is_at_breakpoint = false;
     bool is_resuming = false;  // The next event follows a continuation.
   };

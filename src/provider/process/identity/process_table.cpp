@@ -20,15 +20,6 @@ constexpr Duration kBlockedProbeTimeout = milliseconds(200);
 constexpr Duration kRunnableProbeTimeout = milliseconds(3000);
 constexpr Duration kProbePollInterval = milliseconds(20);
 
-// Returns nothing if the process does not exist.
-std::optional<Duration> read_cpu_time(pid_t pid) {
-  // The clock ID of clock_getcpuclockid(3), which would cost a second system call.
-  const auto clock = static_cast<clockid_t>(~static_cast<unsigned>(pid) << 3U | 2U);
-  timespec time{};
-  if (clock_gettime(clock, &time) != 0) return std::nullopt;
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
-
 }  // namespace
 
 // What a probe's thread shares with the table.
