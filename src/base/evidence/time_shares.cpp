@@ -24,7 +24,8 @@ std::optional<TimeShares> parse_time_shares(std::string_view line) {
     for (size_t index = 0; index < period.size(); ++index) {
       if (!consume_prefix(line, index == 0 ? " " : "/")) return std::nullopt;
       const auto [end, error] = std::from_chars(line.begin(), line.end(), period[index]);
-      if (error != std::errc() || period[index] > kWholePermille) return std::nullopt;
+      if (error != std::errc() || period[index] > get_max_permille(static_cast<TimeUse>(index)))
+        return std::nullopt;
       line.remove_prefix(end - line.begin());
     }
   }

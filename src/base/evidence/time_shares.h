@@ -16,22 +16,29 @@ enum class TimeUse : uint8_t {
   kCommunication,  // A call that waits for other ranks.
   kCpuWait,        // The thread is runnable, and has no CPU.
   kHiddenWork,     // The part of kSleep and kCommunication that may be work: see CallTree::compute_shares.
+  kHelperWait,  // The part of kWork in which the thread is idle, while another thread or a descendant works.
+  kHelperWork,  // The sum of the CPU time, sleep and I/O of those helpers.
 };
-inline constexpr size_t kTimeUseCount = 5;
+inline constexpr size_t kTimeUseCount = 7;
 
 // A profile is split into this many periods of equal length, whose differences give the error of their mean.
 inline constexpr size_t kPeriodCount = 8;
 inline constexpr uint16_t kWholePermille = 1000;
+
+constexpr uint16_t get_max_permille(TimeUse use) {
+  return use == TimeUse::kHelperWork ? 64 * kWholePermille : kWholePermille;
+}
 
 // By period and then by TimeUse, in permille of the period. The rest was not sampled.
 using TimeShares = std::array<std::array<uint16_t, kTimeUseCount>, kPeriodCount>;
 
 inline constexpr std::string_view kTimeSharesPrefix = "# shares:";
 
-// Returns one of the first three. `frames` are the names of a stack, outermost first.
-TimeUse classify_time_use(std::span<const std::string> frames);
+// Returns one of the first three, or `default_use` instead of kWork unless the stack waits for a device.
+// `frames` are the names of a stack, outermost first.
+TimeUse classify_time_use(std::span<const std::string> frames, TimeUse default_use = TimeUse::kWork);
 
-// The line has the prefix, and ` WORK/SLEEP/COMMUNICATION/CPU_WAIT/HIDDEN_WORK` for each period.
+// The line has the prefix, and for each period a space and its shares, separated by `/`.
 std::string format_time_shares(const TimeShares& shares);
 std::optional<TimeShares> parse_time_shares(std::string_view line);
 

@@ -6,13 +6,13 @@
 
 namespace tgfs::evidence {
 
-TimeUse classify_time_use(std::span<const std::string> frames) {
+TimeUse classify_time_use(std::span<const std::string> frames, TimeUse default_use) {
   if (const std::optional<Call> call = find_waiting_call(frames))
     return call->awaits_device ? TimeUse::kWork : TimeUse::kCommunication;
   const bool is_sleep = std::ranges::any_of(frames, [](const std::string& frame) {
     return frame.find("nanosleep") != std::string::npos || frame.find("sched_yield") != std::string::npos;
   });
-  return is_sleep ? TimeUse::kSleep : TimeUse::kWork;
+  return is_sleep ? TimeUse::kSleep : default_use;
 }
 
 }  // namespace tgfs::evidence

@@ -22,6 +22,15 @@ double compute_sum(const Values& values) {
   return std::accumulate(values.begin(), values.end(), 0.0);
 }
 
+// `values` descend. The largest counts as the second.
+double compute_variance(std::array<double, kPeriodCount> values) {
+  values[0] = values[1];
+  const double mean = compute_sum(values) / kPeriodCount;
+  double square_sum = 0;
+  for (const double value : values) square_sum += std::pow(value - mean, 2);
+  return square_sum / (kPeriodCount - 1);
+}
+
 // Returns the upper tail of Student's t distribution, by Wallace's approximation (1959).
 double compute_tail_probability(double t_value, double freedom) {
   const double z_value =
@@ -52,9 +61,8 @@ class StragglerEvidence::Comparison {
                       static_cast<double>(moments_.member_square_sum) / kPeriodCount;
     for (const uint64_t sum : moments_.period_sums)
       residual -= std::pow(static_cast<double>(sum), 2) / member_count_;
-    // A share has been rounded, and the median has an error too.
-    const double variance = std::max(residual / get_freedom(), 1.0);
-    standard_error_ = std::sqrt(variance / kPeriodCount * (1 + 2 / member_count_));
+    // A share has been rounded.
+    variance_ = std::max(residual / get_freedom(), 1.0);
   }
 
   double get_median() const { return median_; }
@@ -65,22 +73,39 @@ class StragglerEvidence::Comparison {
 
   // The period that favors the difference most counts as the second such, so that one pause is no evidence.
   double get_lasting_excess(const Candidate& candidate) const {
+    const std::array<double, kPeriodCount> excesses = sort_excesses(candidate);
+    return get_excess(candidate) - (excesses[0] - excesses[1]) / kPeriodCount;
+  }
+
+  bool is_significant(const Candidate& candidate, double probability) const {
+    // Among many members, the pooled variance would hide that of one whose load comes and goes. An excess
+    // that only follows the speed of the whole job has none.
+    const double own_variance = std::min(compute_variance(sort_excesses(candidate)),
+                                         compute_variance(sort_excesses(candidate, /*is_scaled=*/true))) *
+                                (1 - 1 / member_count_);
+    // The median has an error too.
+    const double error =
+        std::sqrt(std::max(variance_, own_variance) / kPeriodCount * (1 + 2 / member_count_));
+    return compute_tail_probability(get_lasting_excess(candidate) / error, get_freedom()) < probability;
+  }
+
+ private:
+  // Returns the differences from the other members' mean in each period, the largest first. `is_scaled`
+  // converts each to the members' mean over all periods.
+  std::array<double, kPeriodCount> sort_excesses(const Candidate& candidate, bool is_scaled = false) const {
     const Series series = get_series(candidate.shares, metric_);
     std::array<double, kPeriodCount> excesses{};
     for (size_t index = 0; index < kPeriodCount; ++index) {
       const double others = static_cast<double>(moments_.period_sums[index]) - series[index];
       excesses[index] = sign_ * (series[index] - others / (member_count_ - 1));
+      if (is_scaled)
+        excesses[index] *=
+            compute_sum(moments_.period_sums) / kPeriodCount / std::max(others + series[index], 1.0);
     }
     std::ranges::sort(excesses, std::greater());
-    return get_excess(candidate) - (excesses[0] - excesses[1]) / kPeriodCount;
+    return excesses;
   }
 
-  bool is_significant(const Candidate& candidate, double probability) const {
-    return compute_tail_probability(get_lasting_excess(candidate) / standard_error_, get_freedom()) <
-           probability;
-  }
-
- private:
   double get_freedom() const { return (member_count_ - 1) * (kPeriodCount - 1); }
 
   const Moments& moments_;
@@ -88,17 +113,22 @@ class StragglerEvidence::Comparison {
   Metric metric_;
   int sign_;
   double median_ = 0;
-  double standard_error_ = 0;
+  double variance_ = 0;
 };
 
 StragglerEvidence::Series StragglerEvidence::get_series(const evidence::TimeShares& shares, Metric metric) {
   Series series{};
   for (size_t index = 0; index < kPeriodCount; ++index) {
-    const auto [work, sleep, communication, cpu_wait, hidden_work] = shares[index];
+    const auto [work, sleep, communication, cpu_wait, hidden_work, helper_wait, helper_work] = shares[index];
     const uint32_t own_time = std::max(work + sleep + communication, 1);
-    series[index] = std::array<uint32_t, kMetricCount>{
-        work, uint32_t{work} + sleep, communication * uint32_t{kWholePermille} / own_time,
-        (uint32_t{communication} + sleep) * kWholePermille / own_time, cpu_wait}[metric];
+    series[index] =
+        std::array<uint32_t, kMetricCount>{work,
+                                           uint32_t{work} + sleep,
+                                           communication * uint32_t{kWholePermille} / own_time,
+                                           (uint32_t{communication} + sleep) * kWholePermille / own_time,
+                                           cpu_wait,
+                                           helper_wait,
+                                           helper_work}[metric];
   }
   return series;
 }
@@ -186,6 +216,21 @@ std::vector<const StragglerEvidence::Candidate*> StragglerEvidence::find_outlier
   return outliers;
 }
 
+// A wait for a helper that works ahead, such as a data loader, does not measure its work. If all loaders are
+// equally slow, the member whose loader started last has all of that wait, in every period. So the helpers
+// themselves must have more work.
+bool StragglerEvidence::remove_helper_waiters(std::vector<const Candidate*>& outliers, Metric cause) const {
+  const Comparison causes(*this, cause, 1);
+  const Comparison waits(*this, kHelperWait, 1);
+  const Comparison helpers(*this, kHelperWork, 1);
+  const double probability = kErrorProbability / 2 / static_cast<double>(outliers.size());
+  return std::erase_if(outliers, [&](const Candidate* candidate) {
+           return waits.get_excess(*candidate) >= causes.get_excess(*candidate) / 2 &&
+                  (helpers.get_lasting_excess(*candidate) < helpers.get_median() * (kMinWorkRatio - 1) ||
+                   !helpers.is_significant(*candidate, probability));
+         }) > 0;
+}
+
 // Keeps the members with at least half of the largest difference.
 Outliers StragglerEvidence::describe_outliers(const std::vector<const Candidate*>& candidates, Metric metric,
                                               int sign) const {
@@ -212,6 +257,7 @@ StragglerVerdict StragglerEvidence::find_stragglers() const {
   std::erase_if(stragglers, [&](const Candidate* candidate) {
     return communication.get_excess(*candidate) < -kMinWaitDifference;
   });
+  bool has_equal_helpers = remove_helper_waiters(stragglers, kWork);
   verdict.counts_sleep_as_wait = !stragglers.empty();
   if (stragglers.empty()) {
     // A sleep stands for work. But a member that sleeps instead of the others' work is idle, as a manager is.
@@ -220,10 +266,12 @@ StragglerVerdict StragglerEvidence::find_stragglers() const {
     std::erase_if(stragglers, [&](const Candidate* candidate) {
       return -work.get_excess(*candidate) > std::max(work.get_median() / 2, kMinWaitDifference);
     });
+    has_equal_helpers |= remove_helper_waiters(stragglers, kWorkOrSleep);
   }
   verdict.stragglers = describe_outliers(
       stragglers, verdict.counts_sleep_as_wait ? kCommunicationOrSleep : kCommunication, -1);
   if (!stragglers.empty()) return verdict;
+  verdict.has_equal_helpers = has_equal_helpers;
   for (const Candidate& candidate : candidates_) {
     verdict.stragglers.share =
         std::min(verdict.stragglers.share, communication.get_mean(candidate) / kWholePermille);

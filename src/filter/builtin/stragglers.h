@@ -22,6 +22,7 @@ struct StragglerVerdict {
   bool counts_sleep_as_wait = false;
   Outliers cpu_waiters;  // They wait less, but only for lack of a CPU. With the shares of that.
   uint64_t tested_count = 0;
+  bool has_equal_helpers = false;  // Some members wait less only because they await their helpers.
 };
 
 // Exact, so the order of merges changes no verdict. Its size does not grow with the number of members.
@@ -44,6 +45,8 @@ class StragglerEvidence {
     kCommunication,
     kCommunicationOrSleep,
     kCpuWait,
+    kHelperWait,
+    kHelperWork,
     kMetricCount
   };
   using Series = std::array<uint32_t, evidence::kPeriodCount>;
@@ -72,6 +75,8 @@ class StragglerEvidence {
   static Series get_series(const evidence::TimeShares& shares, Metric metric);
   // Returns the candidates whose `cause` is higher, and whose `wait` is lower, than the median member's.
   std::vector<const Candidate*> find_outliers(Metric cause, Metric wait) const;
+  // Returns whether it has removed any.
+  bool remove_helper_waiters(std::vector<const Candidate*>& outliers, Metric cause) const;
   Outliers describe_outliers(const std::vector<const Candidate*>& candidates, Metric metric, int sign) const;
 
   uint64_t member_count_ = 0;

@@ -18,6 +18,10 @@ using Json = nlohmann::json;
 // The text shows the frames that have this share of some rank's time.
 constexpr double kMinShownShare = 0.02;
 constexpr size_t kMaxFrameBytes = 120;
+// They precede the function of a thread of C, C++, Python or a pool of Python.
+constexpr auto kThreadStartFrames =
+    std::to_array<std::string_view>({"start_thread", "execute_native_thread_routine", "Thread._bootstrap",
+                                     "Thread._bootstrap_inner", "Thread.run", "_worker", "_WorkItem.run"});
 
 struct ProfileOptions : Options {
   Duration duration = std::chrono::seconds(10);
@@ -34,14 +38,18 @@ std::string find_excess_frame(const Json& profile, uint64_t rank_count, const st
   using Candidate = std::pair<double, std::string>;
   std::vector<Candidate> candidates;  // Callers precede their callees.
   double max_excess = 0;
+  double scale = 1;  // Makes up for the other ranks' waits for a CPU, which are outside the outermost frame.
   for (const Json& node : profile.at("frames")) {
     // A marker, such as the wait for a CPU, is no work.
     const bool is_marker = node.at("depth") == 0 && node.at("own_us") == node.at("sum_us") &&
                            node.at("frame").get<std::string>().starts_with('[');
+    if (node.at("depth") == 0) scale = 1;
     if (is_marker || !straggler_ranks.includes(names.parse_set(node.at("max_member")))) continue;
     const double max_time = node.at("max_us");
-    const double excess =
-        max_time - (node.at("sum_us").get<double>() - max_time) / static_cast<double>(rank_count - 1);
+    const double other_time =
+        (node.at("sum_us").get<double>() - max_time) / static_cast<double>(rank_count - 1);
+    if (node.at("depth") == 0 && node.at("count") == rank_count) scale = max_time / std::max(other_time, 1.0);
+    const double excess = max_time - scale * other_time;
     max_excess = std::max(max_excess, excess);
     candidates.emplace_back(excess, node.at("frame"));
   }
@@ -49,7 +57,13 @@ std::string find_excess_frame(const Json& profile, uint64_t rank_count, const st
                 [max_excess](const auto& candidate) { return candidate.first <= 0.9 * max_excess; });
   // The function of an awaited thread says more than the wait for it.
   const auto thread_start = std::ranges::find(candidates, "start_thread", &Candidate::second);
-  if (candidates.end() - thread_start > 1) return thread_start[1].second;
+  for (const auto first : {thread_start, candidates.begin()}) {
+    const auto function = std::find_if(first, candidates.end(), [](const Candidate& candidate) {
+      return !candidate.second.starts_with('[') &&
+             std::ranges::count(kThreadStartFrames, candidate.second) == 0;
+    });
+    if (function != candidates.end()) return function->second;
+  }
   return candidates.empty() ? "" : candidates.front().second;
 }
 
@@ -70,6 +84,10 @@ std::string summarize_profile(const Json& profile, uint64_t rank_count) {
   const std::string min_wait = get_percent(stragglers.at("wait_share"));
   const std::string median_wait = get_percent(stragglers.at("median_wait_share"));
   if (stragglers.at("tested_count") < 2) return "No rank is named: that needs the samples of at least two.";
+  if (stragglers.value("has_equal_helpers", false)) {
+    return "No rank stands out: some wait longer for their own threads or child processes, such as data "
+           "loaders, but those have no more work than the other ranks'.";
+  }
   if (!cpu_waiters.value("members", "").empty()) {
     return fmt::format(
         "No rank has provably more work than the others. The wait for a CPU takes up to {} of the time of "

@@ -6,6 +6,7 @@
 #include <pthread.h>
 #include <stdlib.h>
 #include <string.h>
+#include <time.h>
 #include <unistd.h>
 
 static const char* mode;
@@ -41,8 +42,41 @@ static void* run_helper(void* units) {
   return NULL;
 }
 
+static int requests[2], batches[2];
+
+static void* load_batches(void* argument) {
+  const int factor = rank == 1 && mode[0] == 's' ? 4 : 1;
+  // Equal loaders keep this offset, so rank 1 awaits its loader in each step, and the others await rank 1.
+  if (rank == 1) usleep(200000);
+  for (char byte; read(requests[0], &byte, 1) == 1; write(batches[1], &byte, 1))
+    strstr(mode, "computing") ? compute(4 * factor) : (void)usleep(100000 * factor);
+  return argument;
+}
+
+static void start_loader(void) {
+  if (pipe(requests) != 0 || pipe(batches) != 0) abort();
+  write(requests[1], "123", 3);
+  pthread_t thread;
+  if (strstr(mode, "thread")) {
+    pthread_create(&thread, NULL, load_batches, NULL);
+  } else if (fork() == 0) {
+    close(requests[1]);
+    _exit(load_batches(NULL) != NULL);
+  }
+}
+
+__attribute__((noinline)) void await_batch(void) {
+  char byte;
+  if (read(batches[0], &byte, 1) != 1 || write(requests[1], &byte, 1) != 1) abort();
+}
+
 static void run_step(int step) {
   const int is_slow = rank == 1;
+  static double drift;
+  if (strstr(mode, "loader")) return await_batch();
+  if (is_mode("drifting")) return compute(2 * exp(drift = 0.98 * drift + 0.25 * (drand48() - 0.5)));
+  if (is_mode("rotating_slowly")) return compute(time(NULL) / 4 % rank_count == rank ? 4 : 1);
+  if (is_mode("random_sleep")) return compute(1), (void)usleep(10000 / sqrt(1 - drand48()));
   if (strstr(mode, "manager") && rank == 0) return;
   if (is_mode("slow_slightly")) return compute(is_slow ? 2.6 : 2);
   if (is_mode("slow_sleep")) return compute(1), (void)usleep(is_slow ? 20000 : 0);
@@ -85,6 +119,7 @@ int main(int argument_count, char** arguments) {
   MPI_Comm_size(MPI_COMM_WORLD, &rank_count);
   mode = arguments[1];
   srand48(getpid());
+  if (strstr(mode, "loader")) start_loader();
   pthread_t thread;
   if (!strstr(mode, "worker")) run_steps(NULL);
   pthread_create(&thread, NULL, run_steps, NULL);

@@ -1,7 +1,8 @@
 # The end-to-end tests load these plug-ins too.
 set(plugin_directory ${PROJECT_BINARY_DIR}/tests/plugins)
 tgfs_add_unit_test(filter tgfs_check_filter tgfs_selectors rapidcheck)
-target_compile_definitions(filter_test PRIVATE PLUGIN_DIRECTORY="${plugin_directory}")
+target_compile_definitions(filter_test PRIVATE PLUGIN_DIRECTORY="${plugin_directory}"
+                           RECORDED_PROFILES_PATH="${PROJECT_SOURCE_DIR}/tests/recordings/profile_shares.txt")
 
 # Builds `source` as the plug-in `name`, with the other arguments as preprocessor definitions.
 function(tgfs_add_test_plugin name source)

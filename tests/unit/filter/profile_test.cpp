@@ -1,4 +1,5 @@
 // The filter `profile`, and its choice of stragglers.
+#include <fstream>
 #include <nlohmann/json.hpp>
 #include <random>
 
@@ -15,16 +16,18 @@ struct Use {
   int communication = 0;
   int cpu_wait = 0;
   int hidden_work = 0;
+  int helper_wait = 0;
+  int helper_work = 0;
 };
 
 // `get_use` takes the index of a period.
 std::string make_profile(const std::function<Use(size_t)>& get_use) {
   evidence::TimeShares shares{};
   for (size_t index = 0; index < shares.size(); ++index) {
-    const auto [work, sleep, communication, cpu_wait, hidden_work] = get_use(index);
-    std::ranges::transform(std::array{work, sleep, communication, cpu_wait, hidden_work},
-                           shares[index].begin(),
-                           [](int percent) { return static_cast<uint16_t>(10 * percent); });
+    const auto [work, sleep, communication, cpu_wait, hidden_work, helper_wait, helper_work] = get_use(index);
+    std::ranges::transform(
+        std::array{work, sleep, communication, cpu_wait, hidden_work, helper_wait, helper_work},
+        shares[index].begin(), [](int percent) { return static_cast<uint16_t>(10 * percent); });
   }
   return fmt::format("{}main;PMPI_Barrier;poll {}\nmain;solve {}\n", evidence::format_time_shares(shares),
                      get_use(0).communication, 100 - get_use(0).communication);
@@ -64,7 +67,7 @@ std::vector<std::string> sample_profiles(size_t member_count, double wait_share,
 TEST(Profile, HasEachFramesSumAndExtremes) {
   EXPECT_EQ(
       render_members("profile", {"a;b 3\na 1\n", "a;b 5\na;c 2\n"}),
-      R"({"stragglers": {"members": "", "wait_share": 0, "median_wait_share": 0, "counts_sleep": false, "tested_count": 0}, "cpu_waiters": {"members": "", "share": 0, "median_share": 0}, "sum_us": 11, "sample_count": 0, "frames": [
+      R"({"stragglers": {"members": "", "wait_share": 0, "median_wait_share": 0, "counts_sleep": false, "tested_count": 0, "has_equal_helpers": false}, "cpu_waiters": {"members": "", "share": 0, "median_share": 0}, "sum_us": 11, "sample_count": 0, "frames": [
     {"frame": "a", "depth": 0, "count": 2, "sum_us": 11, "own_us": 1, "min_us": 4, "min_member": "0", "max_us": 7, "max_member": "1"},
     {"frame": "b", "depth": 1, "count": 2, "sum_us": 8, "own_us": 8, "min_us": 3, "min_member": "0", "max_us": 5, "max_member": "1"},
     {"frame": "c", "depth": 1, "count": 1, "sum_us": 2, "own_us": 2, "min_us": 0, "min_member": "", "max_us": 2, "max_member": "1"}]})");
@@ -110,6 +113,50 @@ TEST(Profile, LackOfACpuIsNoWork) {
   EXPECT_EQ(find_stragglers_by_use({yielding, {.work = 40, .cpu_wait = 60}, yielding}), "");
   const Use independent{.work = 50, .cpu_wait = 50};
   EXPECT_EQ(find_stragglers_by_use({independent, {.work = 100}, independent}), "");
+}
+
+TEST(Profile, WaitForAHelperCountsOnlyIfThatHasMoreWork) {
+  const Use early{.work = 20, .communication = 80, .helper_work = 300};
+  EXPECT_EQ(find_stragglers_by_use({early, {.work = 100, .helper_wait = 80, .helper_work = 300}, early}), "");
+  EXPECT_EQ(find_stragglers_by_use({early, {.work = 100, .helper_wait = 80, .helper_work = 400}, early}),
+            "1");
+  EXPECT_EQ(find_stragglers_by_use({early, {.work = 100, .helper_wait = 20, .helper_work = 300}, early}),
+            "1");
+}
+
+TEST(Profile, TemporaryLoadAmongManyMembersGivesNoStraggler) {
+  std::mt19937 random(43);
+  std::vector<std::string> profiles = sample_profiles(1000, 0.7, random);
+  profiles[7] = make_profile([](size_t period) { return make_use(period < 3 ? 0 : 70); });
+  EXPECT_EQ(find_stragglers(profiles), "");
+}
+
+TEST(Profile, ChangingLoadOfTheHostHidesNoStraggler) {
+  std::vector<std::string> profiles;
+  for (size_t member = 0; member < 8; ++member) {
+    profiles.push_back(make_profile([&](size_t period) {
+      const int time = period < 3 ? 100 : 12;
+      const int work = member == 5 ? time : time / 4;
+      return Use{.work = work, .communication = time - work, .cpu_wait = 100 - time};
+    }));
+  }
+  EXPECT_EQ(find_stragglers(profiles), "5");
+}
+
+// A line with a job's name precedes the shares of its ranks.
+TEST(Profile, RecordedJobsHaveTheirStragglers) {
+  std::vector<std::pair<std::string, std::vector<std::string>>> jobs;
+  std::ifstream file(RECORDED_PROFILES_PATH);
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with(evidence::kTimeSharesPrefix)) {
+      jobs.back().second.push_back(line + "\nmain 1\n");
+    } else {
+      jobs.push_back({line, {}});
+    }
+  }
+  ASSERT_FALSE(jobs.empty());
+  for (const auto& [name, profiles] : jobs)
+    EXPECT_EQ(find_stragglers(profiles), name.starts_with("slow") ? "1" : "") << name;
 }
 
 TEST(Profile, OnePauseAndARotatingLoadGiveNoStraggler) {

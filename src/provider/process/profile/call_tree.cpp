@@ -26,7 +26,7 @@ Duration get_total_time(const IntervalTimes& times) {
 
 IntervalTimes add_times(const IntervalTimes& first, const IntervalTimes& second) {
   return {first.running + second.running, first.blocked + second.blocked, first.cpu_wait + second.cpu_wait,
-          first.unsampled + second.unsampled};
+          first.unsampled + second.unsampled, first.helper_work + second.helper_work};
 }
 
 }  // namespace
@@ -58,6 +58,9 @@ void CallTree::add_sample(ThreadState state, const unwind::Stack& stack, Duratio
       nodes_[add_stack(stack, is_shown ? shown_node_count_ : inner_node_count_)].weights;
   weights.resize(kSlotCount);
   weights[get_slot_index()][static_cast<size_t>(state)] += static_cast<float>(to_seconds(weight));
+  if (state == ThreadState::kAwaitingHelper)
+    weights[get_slot_index()][static_cast<size_t>(ThreadState::kBlocked)] +=
+        static_cast<float>(to_seconds(weight));
   sample_count_ += is_shown ? 1 : 0;
 }
 
@@ -76,8 +79,9 @@ void CallTree::merge_slots() {
   };
   merge_pairs(slots_, add_times);
   for (Node& node : nodes_) {
-    merge_pairs(node.weights, [](const Weights& first, const Weights& second) {
-      return Weights{first[0] + second[0], first[1] + second[1], first[2] + second[2]};
+    merge_pairs(node.weights, [](Weights first, const Weights& second) {
+      std::ranges::transform(first, second, first.begin(), std::plus());
+      return first;
     });
   }
 }
@@ -85,22 +89,30 @@ void CallTree::merge_slots() {
 CallTree::Period CallTree::summarize_period(size_t begin_slot, size_t end_slot) const {
   const IntervalTimes times =
       std::accumulate(slots_.begin() + begin_slot, slots_.begin() + end_slot, IntervalTimes(), add_times);
-  Period period{.cpu_wait_time = std::max(to_seconds(times.cpu_wait), 0.0)};
+  Period period{.cpu_wait_time = std::max(to_seconds(times.cpu_wait), 0.0),
+                .helper_work_time = to_seconds(times.helper_work)};
+  for (size_t state = 0; state < kThreadStateCount; ++state) {
+    std::vector<double>& weights = period.node_times[state];
+    weights.resize(nodes_.size());
+    for (size_t index = 0; index < nodes_.size(); ++index) {
+      for (size_t slot = begin_slot; slot < std::min(end_slot, nodes_[index].weights.size()); ++slot)
+        weights[index] += nodes_[index].weights[slot][state];
+    }
+  }
   double assigned_time = period.cpu_wait_time;
   for (const ThreadState state :
        {ThreadState::kRunning, ThreadState::kBlocked, ThreadState::kRunningInnerFrames}) {
     std::vector<double>& weights = period.node_times[static_cast<size_t>(state)];
-    weights.resize(nodes_.size());
-    for (size_t index = 0; index < nodes_.size(); ++index) {
-      for (size_t slot = begin_slot; slot < std::min(end_slot, nodes_[index].weights.size()); ++slot)
-        weights[index] += nodes_[index].weights[slot][static_cast<size_t>(state)];
-    }
     const double total_weight = std::accumulate(weights.begin(), weights.end(), 0.0);
     if (total_weight <= 0) continue;
     const double time = state != ThreadState::kBlocked ? to_seconds(times.running)
                                                        : std::clamp(to_seconds(times.blocked), 0.0,
                                                                     kMaxBlockedTimePerWeight * total_weight);
     for (double& weight : weights) weight *= time / total_weight;
+    if (state == ThreadState::kBlocked) {
+      for (double& weight : period.node_times[static_cast<size_t>(ThreadState::kAwaitingHelper)])
+        weight *= time / total_weight;
+    }
     if (state != ThreadState::kRunningInnerFrames) assigned_time += time;
   }
   period.total_time = std::max(to_seconds(get_total_time(times)), assigned_time);
@@ -112,7 +124,12 @@ CallTree::Period CallTree::summarize_period(size_t begin_slot, size_t end_slot) 
 evidence::TimeShares::value_type CallTree::compute_shares(const Period& period,
                                                           std::span<const evidence::TimeUse> uses) const {
   using enum evidence::TimeUse;
-  std::map<evidence::TimeUse, double> totals{{kCpuWait, period.cpu_wait_time}};
+  std::map<evidence::TimeUse, double> totals{{kCpuWait, period.cpu_wait_time},
+                                             {kHelperWork, period.helper_work_time}};
+  for (size_t node = 1; node < nodes_.size(); ++node) {
+    if (uses[node] == kHelperWait)
+      totals[kHelperWait] += period.node_times[static_cast<size_t>(ThreadState::kAwaitingHelper)][node];
+  }
   const bool has_inner_frames =
       std::ranges::any_of(period.node_times[static_cast<size_t>(ThreadState::kRunningInnerFrames)],
                           [](double time) { return time > 0; });
@@ -120,7 +137,8 @@ evidence::TimeShares::value_type CallTree::compute_shares(const Period& period,
        {has_inner_frames ? ThreadState::kRunningInnerFrames : ThreadState::kRunning, ThreadState::kBlocked}) {
     std::map<evidence::TimeUse, double> times;
     for (size_t node = 1; node < nodes_.size(); ++node)
-      times[uses[node]] += period.node_times[static_cast<size_t>(state)][node];
+      times[uses[node] == kHelperWait ? kWork : uses[node]] +=
+          period.node_times[static_cast<size_t>(state)][node];
     for (const auto& [use, time] : times) totals[use] += time;
     // The blocked state has the CPU waits of the threads that the main thread awaits.
     const double cpu_wait = state == ThreadState::kBlocked                  ? times[kCpuWait]
@@ -132,7 +150,10 @@ evidence::TimeShares::value_type CallTree::compute_shares(const Period& period,
   evidence::TimeShares::value_type shares{};
   for (const auto& [use, time] : totals) {
     shares[static_cast<size_t>(use)] =
-        static_cast<uint16_t>(time > 0 ? evidence::kWholePermille * time / period.total_time : 0);
+        static_cast<uint16_t>(time > 0 && period.total_time > 0
+                                  ? std::min<double>(evidence::kWholePermille * time / period.total_time,
+                                                     evidence::get_max_permille(use))
+                                  : 0);
   }
   return shares;
 }
@@ -152,8 +173,9 @@ std::string CallTree::format_profile(QueryContext& queries) const {
     std::vector<std::string> frames;
     for (size_t caller = index; caller != 0; caller = nodes_[caller].parent) frames.push_back(names[caller]);
     std::ranges::reverse(frames);
-    uses[index] =
-        names[index] == kCpuWaitFrame ? evidence::TimeUse::kCpuWait : evidence::classify_time_use(frames);
+    uses[index] = names[index] == kCpuWaitFrame
+                      ? evidence::TimeUse::kCpuWait
+                      : evidence::classify_time_use(frames, evidence::TimeUse::kHelperWait);
     const double time = whole.node_times[0][index] + whole.node_times[1][index];
     times[fmt::to_string(fmt::join(frames, ";"))] += time;
     unsampled_time -= time;

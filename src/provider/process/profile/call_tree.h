@@ -18,8 +18,9 @@ enum class ThreadState : uint8_t {
   // A second series of kRunning, by CPU time and with only the inner frames. It decides the shares, and is
   // not shown.
   kRunningInnerFrames,
+  kAwaitingHelper,  // A part of kBlocked: see HelperObservation::is_awaited.
 };
-inline constexpr size_t kThreadStateCount = 3;
+inline constexpr size_t kThreadStateCount = 4;
 
 // How a thread has spent one interval, by the scheduler's counters. A counter can lag, so a single value may
 // be negative.
@@ -28,6 +29,7 @@ struct IntervalTimes {
   Duration blocked{};
   Duration cpu_wait{};
   Duration unsampled{};
+  Duration helper_work{};  // Of other threads and processes, so it is no part of the interval.
 };
 
 // The samples of each state share that state's time, in each period of evidence::TimeShares.
@@ -57,6 +59,7 @@ class CallTree {
     std::array<std::vector<double>, kThreadStateCount>
         node_times;  // By ThreadState. Of each node's own stack.
     double cpu_wait_time = 0;
+    double helper_work_time = 0;
     double total_time = 0;  // Includes the time without a sample.
   };
   // The parent, and the function's file and address, or else its text.
@@ -68,7 +71,7 @@ class CallTree {
   size_t get_slot_index() const { return elapsed_time_ / slot_duration_; }
   void merge_slots();
   Period summarize_period(size_t begin_slot, size_t end_slot) const;
-  // `uses` are those of the nodes.
+  // `uses` are those of the nodes, with kHelperWait for the work that can be such a wait.
   evidence::TimeShares::value_type compute_shares(const Period& period,
                                                   std::span<const evidence::TimeUse> uses) const;
 

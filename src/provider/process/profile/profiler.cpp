@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "provider/process/capture/python_capture.h"
+#include "provider/process/profile/helper_observer.h"
 #include "provider/process/profile/sample_ring.h"
 #include "provider/process/profile/thread_chooser.h"
 
@@ -28,6 +29,8 @@ constexpr Duration kSamplePeriod = Duration(1s) / 99;
 // ring is full.
 constexpr Duration kMinInterval = 30ms;
 constexpr Duration kMaxInterval = 70ms;
+// Each such span of the system's clock has its own series of intervals.
+constexpr Duration kScheduleDuration = 2s;
 // A longer interval was a pause of the node server, or a blocked read. No sample stands for it.
 constexpr Duration kMaxSampledTime = 500ms;
 constexpr Duration kCaptureTimeout = 1s;
@@ -39,6 +42,18 @@ constexpr std::ptrdiff_t kInnerFrameCount = 24;
 // Stacks are captured once this many samples, and a tenth of all, have lacked the outer frames.
 constexpr uint64_t kMinTruncatedCount = 5;
 
+// All samplers, also those of other hosts, observe at the same instants. Ranks that wait for each other are
+// then delayed once for each interval, and not once for each rank.
+Duration compute_time_to_next_observation() {
+  const Duration now = std::chrono::system_clock::now().time_since_epoch();
+  std::minstd_rand random(now / kScheduleDuration);
+  random.discard(1);  // The first number is close to that of the next seed.
+  std::uniform_int_distribution interval(kMinInterval.count(), kMaxInterval.count());
+  Duration time{};
+  while (time <= now % kScheduleDuration) time += Duration(interval(random));
+  return std::min(time, kScheduleDuration) - now % kScheduleDuration;
+}
+
 // Observes one thread at about 20 Hz: the main thread, or while that is dormant, a thread that does all the
 // work. The stack of a blocked thread is captured, and a running one has the samples of the ring. Without a
 // ring, each observation captures the stack as a read does.
@@ -49,11 +64,10 @@ class Sampler {
       : process_(std::move(process)), modules_(std::move(modules)), state_(std::move(state)) {}
 
   void run() {
-    std::uniform_int_distribution interval(kMinInterval.count(), kMaxInterval.count());
     select_thread(process_->get_pid());
     main_cpu_time_ = previous_times_.running;
     while (true) {
-      std::this_thread::sleep_for(Duration(interval(random_)));
+      std::this_thread::sleep_for(compute_time_to_next_observation());
       if (state_->is_closed || process_->has_exited()) return;
       sample_interval();
       if (const pid_t thread_id = find_working_thread(); thread_id != thread_id_) select_thread(thread_id);
@@ -89,38 +103,44 @@ class Sampler {
     const ThreadTimes times = read_thread_times(*process_, thread_id_);
     const ThreadTimes change = times - std::exchange(previous_times_, times);
     if (change.running < Duration()) return;  // The thread has exited.
-    const Status status = observe_thread(is_running, std::min(time, kMaxSampledTime));
+    const HelperObservation helpers =
+        helper_observer_.observe_helpers(process_, thread_id_, is_running, time, random_);
+    const Status status = observe_thread(is_running, helpers.is_awaited, std::min(time, kMaxSampledTime));
     const std::lock_guard lock(state_->mutex);
     if (!status && status.error().code == ESRCH) return;
     state_->has_sample |= status.has_value();
     if (!status) state_->last_error = status.error();
     const Duration blocked_time = time - change.running - change.cpu_wait;
     state_->tree.finish_interval(status && time <= kMaxSampledTime
-                                     ? IntervalTimes{change.running, blocked_time, change.cpu_wait}
+                                     ? IntervalTimes{.running = change.running,
+                                                     .blocked = blocked_time,
+                                                     .cpu_wait = change.cpu_wait,
+                                                     .helper_work = helpers.work_time - change.running}
                                      : IntervalTimes{.unsampled = time});
   }
 
-  Status observe_thread(bool is_running, Duration time) {
-    const bool is_sampled = has_whole_samples() && is_running;
+  Status observe_thread(bool is_running, bool awaits_helper, Duration time) {
     auto address_space = open_address_space(*process_, *modules_);
     if (!address_space) return forward_error(address_space);
-    if (ring_) ring_->take_samples([&](SampledStack& sample) { add_ring_sample(sample, *address_space); });
     PythonCapture python(*address_space);
-    // Python's frames are on the heap, which a sample lacks.
-    needs_captures_ |= python.get_installation() ||
-                       (truncated_count_ >= kMinTruncatedCount && truncated_count_ > sample_count_ / 10);
+    if (ring_)
+      ring_->take_samples([&](SampledStack& sample) { add_ring_sample(sample, *address_space, python); });
+    needs_captures_ |= truncated_count_ >= kMinTruncatedCount && truncated_count_ > sample_count_ / 10;
     if (!std::exchange(has_tried_ring_, true)) ring_ = SampleRing::create(thread_id_, kSamplePeriod);
-    if (is_sampled) return {};
+    if (has_whole_samples() && is_running) return {};
     Result<CapturedThread> thread = capture_thread(*address_space, python, thread_id_);
     if (!thread) return forward_error(thread);
     const std::optional<BlockedContext>& context = thread->snapshot.blocked_context;
     if (context && context->system_call == SYS_futex) {
       if (thread_id_ == process_->get_pid()) dormant_frames_ = thread->stack.frames;
+      // The threads of a dormant main thread are not its helpers: they stand for the rank.
+      awaits_helper &= thread_id_ != process_->get_pid() || !is_main_dormant();
       time = append_awaited_thread(*address_space, python, thread->stack, time);
     }
     // Each state has its exact time, so a thread that has woken meanwhile is no sample of the blocked one.
     if (!context && has_whole_samples()) return {};
-    add_sample(context ? ThreadState::kBlocked : ThreadState::kRunning, std::move(thread->stack), time);
+    const ThreadState blocked_state = awaits_helper ? ThreadState::kAwaitingHelper : ThreadState::kBlocked;
+    add_sample(context ? blocked_state : ThreadState::kRunning, std::move(thread->stack), time);
     return {};
   }
 
@@ -164,8 +184,14 @@ class Sampler {
     return time - cpu_wait;
   }
 
-  void add_ring_sample(SampledStack& sample, AddressSpace& address_space) {
+  void add_ring_sample(SampledStack& sample, AddressSpace& address_space, const PythonCapture& python) {
     unwind::Stack stack = unwind::unwind_stack(sample.registers, sample, address_space);
+    // Python's frames are on the heap, which a sample lacks. A program can link the interpreter and never
+    // call it.
+    const auto& installation = python.get_installation();
+    needs_captures_ |= installation && std::ranges::any_of(stack.frames, [&](const unwind::Frame& frame) {
+                         return installation->contains_frame(frame);
+                       });
     if (needs_captures_) {
       stack.frames.erase(stack.frames.begin(),
                          stack.frames.end() - std::min(std::ssize(stack.frames), kInnerFrameCount));
@@ -182,6 +208,7 @@ class Sampler {
   const std::shared_ptr<Profiler::SharedState> state_;
   std::minstd_rand random_{static_cast<uint32_t>(process_->get_pid())};
   ThreadChooser thread_chooser_;
+  HelperObserver helper_observer_;
   Duration main_cpu_time_{};
   TimePoint main_run_time_;
   std::vector<unwind::Frame> dormant_frames_;  // Of the main thread, while it is dormant on a futex.

@@ -47,6 +47,13 @@ pid_t ThreadChooser::find_dominant_thread(const Process& process) {
   return is_dominant ? changes_.front().first : process.get_pid();
 }
 
+std::vector<pid_t> ThreadChooser::list_active_threads(const Process& process) {
+  scan_threads(process);
+  std::vector<pid_t> thread_ids(changes_.size());
+  std::ranges::transform(changes_, thread_ids.begin(), [](const auto& change) { return change.first; });
+  return thread_ids;
+}
+
 std::optional<AwaitedThread> ThreadChooser::choose_thread(const Process& process, pid_t waiting_thread,
                                                           bool is_dormant, std::minstd_rand& random) {
   std::vector<AwaitedThread> threads;

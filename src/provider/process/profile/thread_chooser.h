@@ -35,6 +35,8 @@ class ThreadChooser {
                                              std::minstd_rand& random);
   // Returns the thread that has nearly all of the CPU time, or else the main thread.
   pid_t find_dominant_thread(const Process& process);
+  // Returns the threads that have CPU time.
+  std::vector<pid_t> list_active_threads(const Process& process);
 
  private:
   // Does nothing if the previous scan is recent.
