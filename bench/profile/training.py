@@ -69,7 +69,9 @@ def create_loader(batches: Batches) -> Iterable[torch.Tensor]:
     if "thread" in MODE:
         return prefetch_in_thread(batches)
     worker_count = 0 if "inline" in MODE else 3 if "pool" in MODE else 1
-    loader: Iterable[torch.Tensor] = torch.utils.data.DataLoader(batches, batch_size=None, num_workers=worker_count)
+    loader: Iterable[torch.Tensor] = torch.utils.data.DataLoader(
+        batches, batch_size=None, num_workers=worker_count
+    )
     return loader
 
 

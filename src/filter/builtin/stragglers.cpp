@@ -16,6 +16,8 @@ constexpr double kErrorProbability = 0.01;
 constexpr double kMinWaitDifference = 50;  // Permille.
 constexpr double kMinWorkRatio = 1.15;
 constexpr double kMinCpuWaitRatio = 2;
+// A change of the host's load is correlated too, and must not hide a straggler with twice the work.
+constexpr double kMaxCorrelation = 0.5;
 
 template <typename Values>
 double compute_sum(const Values& values) {
@@ -63,6 +65,18 @@ class StragglerEvidence::Comparison {
       residual -= std::pow(static_cast<double>(sum), 2) / member_count_;
     // A share has been rounded.
     variance_ = std::max(residual / get_freedom(), 1.0);
+    // Von Neumann's ratio gives the correlation of successive periods. A load that drifts has fewer
+    // independent ones.
+    auto step_residual = static_cast<double>(moments_.step_square_sum);
+    for (size_t index = 1; index < kPeriodCount; ++index) {
+      step_residual -= std::pow(static_cast<double>(moments_.period_sums[index]) -
+                                    static_cast<double>(moments_.period_sums[index - 1]),
+                                2) /
+                       member_count_;
+    }
+    const double correlation =
+        std::clamp(1 - step_residual / 2 / get_freedom() / variance_, 0.0, kMaxCorrelation);
+    variance_ *= (1 + correlation) / (1 - correlation);
   }
 
   double get_median() const { return median_; }
@@ -154,6 +168,8 @@ void StragglerEvidence::add_member(MemberId member, const evidence::TimeShares& 
       sum += series[index];
       moments.period_sums[index] += series[index];
       moments.square_sum += uint64_t{series[index]} * series[index];
+      const int64_t step = index == 0 ? 0 : int64_t{series[index]} - series[index - 1];
+      moments.step_square_sum += step * step;
     }
     moments.member_square_sum += sum * sum;
     if (metric == kWork || metric == kWorkOrSleep) sum += hidden_work;
@@ -171,6 +187,7 @@ void StragglerEvidence::merge(const StragglerEvidence& other) {
       moments.period_sums[index] += added.period_sums[index];
     moments.square_sum += added.square_sum;
     moments.member_square_sum += added.member_square_sum;
+    moments.step_square_sum += added.step_square_sum;
     for (const auto& [mean, count] : added.counts) moments.add_count(mean, count);
   }
   if (candidates_.size() > 8 * kMaxNamedCount) compact();
