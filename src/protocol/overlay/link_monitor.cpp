@@ -99,7 +99,7 @@ void LinkMonitor::record_evidence(Duration now, const LinkEvidence& evidence, co
     return;
   }
   // Invariant: lateness starts only once the daemon's host has the probe. The front end confirms a relay's
-  // report of silence, but not of lateness.
+  // report of lateness only after 1 s.
   const bool may_lack_probe = !is_late() && std::max(evidence.host_silence, evidence.link_silence) >=
                                                 kMinLateness + evidence.round_trip_time;
   if (probe_time_ && (evidence.is_in_transit || may_lack_probe)) probe_time_ = now;

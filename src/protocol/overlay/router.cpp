@@ -11,6 +11,8 @@ namespace {
 // Each level keeps this fraction of the remaining time for the reply's way back.
 constexpr int kTimeLimitMarginDivisor = 256;
 constexpr uint64_t kMaxLastTargetCount = 128;
+// Late nodes get this fraction of the bypass links, which leaves most of the sample to silent ones.
+constexpr size_t kLateSampleDivisor = 8;
 // A hedge of a larger operation would add to the congestion that delays its first attempt.
 constexpr size_t kMaxCongestedHedgeBytes = 4096;
 
@@ -308,12 +310,16 @@ RangeSet Router::confirm_failures(Gather& gather, const RangeSet& targets) {
   return is_undecided ? doubted - gather.dialed : RangeSet();
 }
 
-bool Router::dial_sample(Gather& gather, const Route& route, const RangeSet& targets) {
+bool Router::dial_sample(Gather& gather, const Route& route, const RangeSet& targets, bool are_late) {
   for (const RoutePointer& child : route.children) {
     const RangeSet nodes = child->nodes & targets;
     if (nodes.empty()) continue;
     if (child->role == Role::kRelay) {
-      if (!dial_sample(gather, *child, nodes)) return false;
+      if (!dial_sample(gather, *child, nodes, are_late)) return false;
+    } else if (are_late) {
+      if (!peers_.reserve_peer(child, timing_.max_bypass_link_count / kLateSampleDivisor)) return false;
+      gather.late_sample |= nodes;
+      dispatch_to_peer(gather, child, nodes);
     } else {
       // The links of bypasses and of other operations show nothing about these nodes, so one is always tried.
       if (!peers_.reserve_peer(child, timing_.max_bypass_link_count / 2) && !gather.sample.empty())
@@ -396,6 +402,10 @@ void Router::update_stragglers(Gather& gather) {
     if (peer.monitor.is_silent()) {
       stragglers.silent.insert(id);
     } else if (peer.daemon->role == Role::kNode) {
+      // A node that is known to be late counts as responsive only after a message.
+      if (gather.late_sample.contains(id) && !peer.monitor.is_late() &&
+          peer.monitor.get_message_time() <= attempt.send_time)
+        continue;
       (peer.monitor.is_late() ? stragglers.late : responsive).insert(id);
     } else if (attempt.has_reply && !attempt.awaited.empty() &&
                now - attempt.get_progress_time(peer) < timing_.hedge_delay) {
@@ -411,6 +421,10 @@ void Router::update_stragglers(Gather& gather) {
     const RangeSet undialed = (stragglers.silent & gather.pending) - gather.dialed;
     stragglers.silent -= confirm_failures(gather, undialed);
     stragglers.silent -= undialed & gather.dialed;  // The next tick has the evidence of their new attempts.
+    // A relay whose own firewall drops its output can take a healthy node for late.
+    if (role_ == Role::kFrontEnd && !gather.request.is_recheck &&
+        now - gather.start_time >= timing_.heartbeat_interval)
+      dial_sample(gather, *gather.request.route, stragglers.late - gather.dialed, /*are_late=*/true);
   }
   // Invariant: the front end's own loss of the network is no evidence about a daemon. If all daemons are
   // silent, only its own children fail, as if they were late.

@@ -106,6 +106,7 @@ class Router {
     // The rest is the front end's.
     RangeSet dialed;        // Targets that it has tried to reach by itself.
     RangeSet sample;        // Those that it has dialed in `confirm_failures`, and that have not responded.
+    RangeSet late_sample;   // Those that it has dialed because a relay has reported them as late.
     RangeSet deferred;      // Targets that no attempt awaits, without evidence that they have failed.
     Duration retry_time{};  // For `deferred`.
     TimePoint last_hedge_time = kNever;  // See `hedge_last_targets`.
@@ -131,8 +132,8 @@ class Router {
   void retry_deferred_targets(Gather& gather);
   // Returns those of `targets` on which a relay's evidence does not count yet.
   RangeSet confirm_failures(Gather& gather, const RangeSet& targets);
-  // Returns false when it has run out of links.
-  bool dial_sample(Gather& gather, const Route& route, const RangeSet& targets);
+  // Returns false when it has run out of links. `are_late` keeps the nodes out of `gather.sample`.
+  bool dial_sample(Gather& gather, const Route& route, const RangeSet& targets, bool are_late = false);
   void handle_reply(Peer& peer, Reply& reply);
   // Passes `result` to the handler, and gives up those of `candidates` that no attempt awaits.
   void deliver_result(Gather& gather, PartialResult result, const RangeSet& candidates);

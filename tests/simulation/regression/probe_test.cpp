@@ -69,6 +69,13 @@ TEST_F(ProbeTest, EarlyReadAwaitsANodeWhoseLinkHasLostTheProbe) {
   EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15");
 }
 
+TEST_F(ProbeTest, FrontEndReachesANodeThatItsRelayTakesForLate) {
+  Group& group = open_group();
+  cluster_.get_daemon(kLeafRelay).detects_silence = false;
+  network_.block_route(kLeafRelay, kNode0);
+  for (int count = 0; count < 8; ++count) EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15");
+}
+
 TEST_F(ProbeTest, NodeThatWasPausedDoesNotDelayTheEarlyReadForAnother) {
   Group& group = open_group({.skips_stragglers = true});
   pause_daemon(kNode1);

@@ -164,7 +164,7 @@ Duration DaemonProcess::get_host_silence(LinkId link) {
 
 Duration DaemonProcess::get_link_silence(LinkId link) {
   const auto found = links_.find(link);
-  if (found == links_.end() || found->second.response_wait_count == 0) return {};
+  if (!detects_silence || found == links_.end() || found->second.response_wait_count == 0) return {};
   return network_.get_link_silence(found->second.socket);
 }
 

@@ -67,7 +67,8 @@ class DaemonProcess final : public Environment {
   void run_blocking(std::function<void()> work, std::function<void()> on_done) override;
   void request_exit(Status status) override;
 
-  Duration worker_delay{};  // Added to each call on a worker thread.
+  bool detects_silence = true;  // False for a host whose firewall keeps its packets from being sent.
+  Duration worker_delay{};      // Added to each call on a worker thread.
 
  private:
   struct Link {
