@@ -91,6 +91,8 @@ So the earlier p99 of 0.8-1.2 s with `classes` needed a machine that other work 
 worst read lay in the first second (240 and 358 ms, and after it at most 86 and 161). Our explanation is that each open asks every node until the first survey of claims has returned. A survey at the
 end of the launch should remove that; it was not tried.
 
+76cfcf67 with `classes`, 2,000 nodes on four cores of a loaded Xeon, three runs of 8 s: 5,804-5,939 reads, a p50 of 319-329 ms, a p99 of 453-485, and no error.
+
 ## Paced writes
 
 [Pauses](bulk-messages.md#pauses-instead-of-pacing) have replaced this design.

@@ -88,3 +88,16 @@ Threads at idle priority were not built: one TLS stream carries both kinds of me
 The sleeps apply only for 250 ms after a pause. Otherwise a copy alone on an oversubscribed host would give its time to processes that do not back off. So an isolated read still meets long run queues.
 
 A link that waits for its turn now has no stall timeout: at many nodes, a part can take longer than those 10 s.
+
+8,000 nodes on 30 cores of that machine, 2 MiB into tmpfs, three alternating launches. The new code had 300 reads beside the copy and 100 alone, the old 100-120 and 30-50.
+
+| | read alone: p50; p99 | beside the copy: p50; p99 | second copy alone, s | copy beside reads, s |
+| --- | --- | --- | --- | --- |
+| bfa5512c | 48, 42, 45; 71, 55, 54 | 104, 81, 88; 719, 674, 577 | 5.0, 4.1, 4.3 | 10.8, 7.8, 10.8 |
+| 76cfcf67 | 65, 53, 45; 102, 79, 53 | 60, 64, 53; 108, 114, 107 | 6.3, 5.2, 4.3 | 10.6, 11.4, 8.3 |
+
+The ratios of the p99 are 1.1, 1.4 and 2.0, and the last launch was the least disturbed. The copy alone varies with the reads alone, so we attribute its difference to other load.
+`bench/run broadcast --mib 40` took 1.11-1.15 times its busiest link, and 1.11-1.13 before.
+
+16,000 nodes were not measured: with a worker thread each, they need more than this machine's 32,768 PIDs. There the benchmark's reads would take about 70% of the time, which is
+more than the pauses may. At 2,000 nodes with reads at least that frequent, the p99 was 323 ms with that limit, in a disturbed run, and 86 with a limit of four fifths. We kept two thirds, which the docs promise to a write.

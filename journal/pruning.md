@@ -73,3 +73,43 @@ that overlaps the check updates that reference, and the front end may not have i
 
 At 16,000 nodes on a loaded machine, the median open plus read of a job of 64 ranks took 1.2 ms with a unique name, against 0.73 in its own session. At 2,000 nodes the ratio was 1.5 in one run and 2.4 in
 another, and each level of relays costs about 0.2 ms. With the check it took 108 ms, more than the 74 of reading a job on all nodes. We suspect that its code is cold, since `hot_functions.ld` lacks it.
+
+## Why a reusable name cannot meet the target
+
+The target is twice the job's time in its own session, without missing a second claim. For a name that two runs can have, no protocol meets both.
+
+**Proof.** Let an open be called at time *t* and return `complete`, and let node X have sent nothing after *t* that reached the front end, directly or
+through others, before the return. Take a second execution that differs in one event: a process with the job's name and a selected rank starts on X after X's
+last such message, and before *t*. Starting needs no consent of the node server, so the front end gets the same messages and returns the same result, which is
+now wrong. So each complete open awaits a message that each node has sent after the call. Leases, heartbeats with versions and summaries in the relays all consist of
+messages from before the call. They shorten the interval in which a claim is missed, and cannot remove it.
+
+The proof has three assumptions, and a design must remove one:
+
+| assumption | design | outcome |
+| --- | --- | --- |
+| A rank starts without the node server's consent | A launcher plug-in that blocks the start until the front end knows | Exact, but it needs the administrator, and a hung front end would hold jobs. Not built. |
+| Any node can claim the name | The launcher's node list, from `SLURM_STEP_NODELIST` or the controller | It lists one run. The second claim is another run: ranks left on a node that was set down, or the requeued job. Neither is in the other's list. |
+| | The run in the name: `SLURM_RESTART_COUNT`, or Open MPI's transport key | Exact, but `4711.0` would then name the first run's leftover ranks after a requeue, and `tgfs watch` follows a job across requeues by its name. Hydra has no such value, and torchrun's agents disagree on theirs. Not built. |
+| | The caller names the nodes: `nodes/@cn[1-2]/jobs/JOB/...` | Exists, and asks only those. |
+| Each read opens | An open descriptor, or a named group | Exists. The check runs once, and each read costs in proportion to the job. |
+
+**Roofline.** A check is one wakeup and one reply of each daemon. With a host for each node that is one round trip of the tree, so it grows with the tree's
+depth. Where 16,000 daemons share 32 cores it grows with their number. At 2,000 nodes on four loaded cores, a check cost each node 32 us and its relay 25 us, against 42 and 28 for a
+read of 32 stacks. Its profile is flat: context switches, TCP and TLS, and no function of the scan above 0.5%. So the guess of cold code was wrong, and a check cannot become much
+cheaper than two thirds of a whole read.
+
+One session of 16,000 nodes on 30 cores of a loaded Xeon, three alternating rounds of 15 reads, p50 in ms:
+
+| | 16,000 nodes | the job's own session |
+| --- | --- | --- |
+| Open plus read of all 512,000 ranks | 89-109 | |
+| A lookup of a job that does not exist | 65-78 | |
+| **Open plus read of 64 ranks with the check** | 59-70 | 0.69-0.71 |
+| The same with a unique name | 1.1-2.6 | 0.7-1.8 |
+| A later read of the open descriptor, of any job | 0.64-0.72 | 0.33-0.35 |
+
+The earlier 108 ms against 74 did not recur. The check costs less than the simplest other question to all nodes, so its code stays as it is.
+
+By reading, the first read of one rank by its path takes three trips to all nodes: the lookup, the survey that it starts, and the open. That would explain its 100 ms against
+70 in 0.4.0. An open that awaits the survey would save a trip, but a hung node would delay it for the survey's timeout. It was not built.

@@ -70,7 +70,16 @@ def measure_jobs(client: TimedClient, arguments: argparse.Namespace) -> Json:
             lambda data: client.model.check_stacks(json.loads(data)),
         )
 
-    return {kind: sample_jobs(kind) for kind in JOB_KINDS}
+    figures = {kind: sample_jobs(kind) for kind in JOB_KINDS}
+    latencies_s = []
+    with GroupFile(cluster.mount / cluster.get_job_path("stack", job="reusable_name0")) as file:
+        file.read_bytes()
+        for _ in range(arguments.samples):
+            start = time.perf_counter()
+            data = file.read_bytes()
+            latencies_s.append(time.perf_counter() - start)
+            client.model.check_stacks(json.loads(data))
+    return figures | {"later_read": summarize_latencies(latencies_s)}
 
 
 def measure_one_rank(client: TimedClient, arguments: argparse.Namespace) -> Json:
