@@ -85,7 +85,8 @@ of each part (p99 110-122). Without the minimal sleep, the p99 was 200. `sched_y
 
 Threads at idle priority were not built: one TLS stream carries both kinds of messages, and ranks that spin on every core would starve the copy.
 
-The sleeps apply only for 250 ms after a pause. Otherwise a copy alone on an oversubscribed host would give its time to processes that do not back off. So an isolated read still meets long run queues.
+The sleeps apply only for 250 ms after a pause. Otherwise a copy alone on an oversubscribed host would give its time to processes that do not back off. So an isolated read still meets long run queues:
+with 0.6 s between 50 reads at 2,000 nodes, their p50 / p99 was 65 / 185 (before 107 / 448), and 46 / 71 alone.
 
 A link that waits for its turn now has no stall timeout: at many nodes, a part can take longer than those 10 s.
 
