@@ -131,3 +131,66 @@ Other results of that test:
 - `bench/profile/run 4`, nine rounds at a load of 70-440: 13.8-26.9 s alone (median 17.7), 13.4-30.2 s beside `watch --crash` (19.2), and 13.4-25.3 s with a profile (17.5).
   That noise decides neither target. In three runs of 10 s, the daemons used 580-600 ms of CPU for a profile and 160-250 ms for `watch --crash`, its start included, against 10-60 ms
   when idle. That is 1.5% and 0.4-0.6% of four cores, without the kernel's work in the ranks.
+
+## Equally slow loaders
+
+`bench/profile/training.py` and new modes of `imbalance.c` reproduced the false stragglers. In three profiles each of 17 balanced programs, 15 of 51 named ranks:
+all three profiles of five programs whose loaders work ahead. Random delays, rotating loads and shared cores gave none.
+
+The first guess was that the periods are not independent. But no statistic of the main thread can separate these cases: the latest of equal loaders, and a loader with twice the work,
+both leave one rank with all of the wait. Only the other ranks' loaders differ, which are busy in the first case and idle in the second.
+
+So a node now measures a rank's *helpers*, its other threads and its descendants: their CPU time, and by samples their sleep, disk waits and waits on TCP sockets. A sample in which
+the main thread is idle while a helper is not is a *helper wait*. If those are half of a rank's excess, its helpers must have 15% more work than the median rank's, by the same t test.
+
+| option that was not built | reason |
+| --- | --- |
+| Ignore all waits for helpers | It loses the slow loader. |
+| Add the helpers' time to the rank's work | Heartbeats and spinning pools would dilute every other straggler. |
+| Bound the wait by the helpers' time in the period | Gloo's threads would explain a wait for something else. |
+
+Two further changes address loads that vary slowly:
+
+- The error of a rank is at least that from its own variance, because among 1,000 ranks the pooled one hid a load that lasted for three periods.
+- A profile of `drifting`, whose load is a random walk, then named two ranks. The variance is now multiplied by (1 + r) / (1 - r), where r is the correlation of successive periods.
+  A limit of 0.4 on r kept that accusation, 0.7 lost a further straggler, and 0.5 did neither. **That limit was chosen on these recordings.** In a simulation of a similar estimator with 8 ranks, the false
+  rate fell from 25% to 8% at a true r of 0.6, and from 62% to 22% at 0.8. So a load that drifts about as slowly as the profile lasts can still be named.
+
+| profiles of 10 s, 4-6 ranks, two jobs on 4 cores | stragglers named | balanced jobs accused |
+| --- | --- | --- |
+| Before (one job; fewer programs) | 15 of 15 | 15 of 51 |
+| With helpers | 45 of 48 | 1 of 59 |
+| The final rule, on the recorded shares of both, without the older ones of balanced loaders | 59 of 63 | 0 of 86 |
+
+The programs are model-labelled, and were written with knowledge of the rule. Two misses are a slow pool of loaders that still kept up, so nobody waited for it. The others are twice the
+wall time of spinning, and extra time in the kernel, on cores with two or three runnable threads each.
+
+Limits, by reading: a loader that waits in `epoll_wait` or on a futex with a timeout seems idle, and so does a new process for each batch. Equal ones can still be named. Beside a helper that always
+sleeps, a wait for a slow pipe from outside the rank is missed.
+
+## The cost for LAMMPS
+
+Separate runs differ by 5%, so `bench/profile/run` now alternates windows of 1.1 s in one run. Debian's LAMMPS links libpython and never calls it, which had made each observation a
+capture. Now only a sample with a frame of the interpreter does. All samplers also wake at the same instants, so that a step is delayed once and not by each rank in turn. And the polls for
+stops and new threads read `/proc` only if the process's CPU time or `ns_last_pid` gives a reason.
+
+32 ranks on 32 idle cores, three alternating runs, in percent. The three changes were measured together, and before the helpers were added.
+
+| slowdown | before (6 rounds a run) | after (19 rounds) | mean after; standard error |
+| --- | --- | --- | --- |
+| `profile` | 10.0, 5.5, 4.2 | 0.9, 2.2, 0.0 | 1.0; 0.3 |
+| `break @crash` and `events` | -2.8, -3.6, -3.4 | 0.2, 0.1, -0.2 | 0.0; 0.4 |
+| The first seconds of `watch --crash`, with ten times its later rate of samples | -2.5, -1.5, -1.0 | 1.3, 1.4, -0.1 | 0.9; 0.4 |
+
+The runs before have standard errors of 1.8-3.7, so they do not show that the cheaper polls matter. A crash wait is within its target of 0.5% only as an estimate.
+The daemons' CPU time in 5 s with 2 ranks, in three runs with the final code on a loaded host: a profile took 83-88 ms before and 43-60 ms now, and a crash wait 27-33 and 19-23 ms. Idle daemons took
+12-15 and 7-11 ms.
+
+## The last measurements and trials
+
+- At 512,000 simulated ranks, with other builds and tests on the same cores, three runs: one rank's event took 6.2, 7.1 and 12.3 ms (p99 of 200), and those of all ranks at once 270-325 ms (p50).
+  A merged profile took 904, 997 and 2,440 ms (p50), so the target of 1 s is shown only by the earlier runs. The CPU time of such reads at 32,000 ranks did not change with the helpers.
+- Events, breakpoints, crashes and profiles ran through the mount, the command line and Python, on 3 ranks of Open MPI, MPICH and PyTorch DDP on one host. All 36 combinations were right, also with a killed front end
+  during a profile, a series of hits and the wait for a crash. Killing the node server released all held ranks. These trials had no relay.
+- In Chromium, a click zooms the flame graph, a click on the background restores the same pixels, and the heading wraps.
+- Under heavy load, the function of the extra time was `_start`, because the other ranks' CPU waits lie outside it. Their times are now scaled to the straggler's outermost frame.
