@@ -28,6 +28,11 @@ The wrong guess was that a thread with sleeps of 0.1 ms is seen to sleep twice i
 **Restarted timeouts** of `connect`, `splice`, `io_getevents` and `io_uring_enter` now end [like the others](completing-calls.md#bounding-a-restarted-timeout).
 The result of `connect` depends only on whether the socket is a Unix one, which the copy of the descriptor shows.
 
+**Reads at a hard limit of 1,024 descriptors.** With 256 ranks, the node server had 990 open at rest, 450 of them in caches. On a saturated host, the pool
+starts 70-130 workers, whose reads took the rest: either the symbols could not be opened, or no read succeeded. A read that lacks a descriptor now closes the caches,
+the polled files take an eighth of the limit and not a quarter, and the resolver retries for a second. Before, reads of 320 ranks lacked up to 15 and those of 400 all.
+Now 12 of 12 reads of 460 and 480 were complete. The first version gave 1-6 of them the stack `[invalid address]`, because a failed open of `maps` was ignored.
+
 **`SIGKILL` of `watch --crash`.** A cleanup process clears the breakpoints, as one releases the leases of `stacks --stop`.
 
 ## No design removes these

@@ -47,7 +47,7 @@ void PolledFile::keep_file(FileDescriptor file, bool is_new) {
   // Getting the limit is a system call.
   const bool is_within_limit =
       ++kept_file_count <=
-      (is_new ? std::min(kMaxKeptFileCount, sysconf(_SC_OPEN_MAX) / 4) : kMaxKeptFileCount);
+      (is_new ? std::min(kMaxKeptFileCount, sysconf(_SC_OPEN_MAX) / 8) : kMaxKeptFileCount);
   if (int previous = -1; is_within_limit && descriptor_.compare_exchange_strong(previous, file.get())) {
     file.release();
   } else {

@@ -17,7 +17,7 @@ class PolledFile {
   ~PolledFile();
 
   // Reads the file at `path`, which must be the same in each call, relative to `directory_descriptor`. All
-  // objects together keep a quarter of RLIMIT_NOFILE at most; the others open their file for each read.
+  // objects together keep an eighth of RLIMIT_NOFILE at most; the others open their file for each read.
   Result<std::string> read_content(const char* path, int directory_descriptor);
   // The same for as much as fits in `buffer`, without a mutex or an allocation. Returns the size, or -1 with
   // errno. Keeps the file open only after a call of read_content.

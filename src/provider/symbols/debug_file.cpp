@@ -57,8 +57,9 @@ Result<bool> has_split_file(const unwind::LoadedFile& loaded_file, const DebugLi
 
 DebugFileSearch::DebugFileSearch(const unwind::LoadedFile& loaded_file, const QueryParameters& parameters)
     : DebugFileSearch(loaded_file, parameters.progress, Clock::now() + parameters.download_timeout) {
-  if (auto descriptor = loaded_file.open_file())
-    file_ = ElfFile::open_descriptor(std::move(*descriptor), progress_);
+  auto descriptor = loaded_file.open_file();
+  if (descriptor) file_ = ElfFile::open_descriptor(std::move(*descriptor), progress_);
+  if (!descriptor && descriptor.error().code == EMFILE) lookup_error_ = descriptor.error();
   if (file_) opened_files_.push_back(file_);
 }
 

@@ -44,6 +44,7 @@ class DebugFileSearch {
   const std::vector<ElfFilePointer>& get_opened_files() const { return opened_files_; }
   // Whether a search has ended before its download.
   bool is_download_pending() const { return is_download_pending_; }
+  bool has_lacked_descriptors() const { return lookup_error_ && lookup_error_->code == EMFILE; }
   // The debug file that a search did not find, if another host could have one.
   const std::optional<DebugLink>& get_missing_link() const { return missing_link_; }
 

@@ -1,6 +1,7 @@
 #include "provider/symbols/file_table.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "provider/symbols/code_locations.h"
 #include "provider/symbols/jit_descriptor.h"
@@ -12,6 +13,10 @@
 
 namespace tgfs::symbols {
 namespace {
+
+// On a saturated host, the concurrent reads of many ranks can briefly hold every descriptor.
+constexpr int kMaxLoadCount = 50;
+constexpr Duration kLoadRetryDelay = std::chrono::milliseconds(20);
 
 LoadedTable load_table(DebugFileSearch& search, const QueryParameters& parameters) {
   switch (static_cast<Topic>(parameters.topic)) {
@@ -52,13 +57,20 @@ class TableFile final : public QueryableFile {
   QueryAnswers answer_questions(std::span<const std::string> questions,
                                 const QueryParameters& parameters) override {
     QueryAnswers result;
-    if (!loaded_.table) {
+    for (int load_count = 1; !loaded_.table; ++load_count) {
       DebugFileSearch search(*file_, parameters);
       loaded_ = load_table(search, parameters);
+      if (search.has_lacked_descriptors() && load_count < kMaxLoadCount) {
+        loaded_ = {};
+        ++parameters.progress->wait_count;
+        std::this_thread::sleep_for(kLoadRetryDelay);
+        continue;
+      }
       opened_files_ = search.get_opened_files();
       if (search.get_missing_link() && loaded_.quality == AnswerQuality::kWithoutDebugFile)
         loaded_.table->missing_link = encode_value(*search.get_missing_link());
       result.is_provisional = search.is_download_pending();
+      break;
     }
     if (loaded_.table) result.answers = loaded_.table->answer_questions(questions);
     for (FileAnswer& answer : result.answers)

@@ -5,6 +5,7 @@
 
 #include "base/common/stack_formats.h"
 #include "provider/process/capture/trace_refusal.h"
+#include "provider/process/command_retry.h"
 
 namespace tgfs::process {
 namespace {
@@ -82,8 +83,13 @@ Result<RemoteMemory> open_memory(const Process& process) {
   return thread_ids && thread_ids->size() > 1 ? open_through_thread((*thread_ids)[1]) : memory;
 }
 
-FileDescriptor open_maps_file(const Process& process, const RemoteMemory& memory) {
-  return process.open_file(fmt::format("task/{}/maps", memory.get_thread_id())).value_or(FileDescriptor());
+// For a lack of descriptors, the process would seem to have no code.
+Result<std::pair<RemoteMemory, FileDescriptor>> open_memory_and_maps(const Process& process) {
+  auto memory = open_memory(process);
+  if (!memory) return forward_error(memory);
+  auto maps_file = process.open_file(fmt::format("task/{}/maps", memory->get_thread_id()));
+  if (!maps_file && maps_file.error().code == EMFILE) return forward_error(maps_file);
+  return std::pair(std::move(*memory), std::move(maps_file).value_or(FileDescriptor()));
 }
 
 }  // namespace
@@ -96,9 +102,13 @@ Result<AddressSpace> open_address_space(const Process& process, ModuleCache& mod
   if (layout && layout->memory.has_page_map() && !layout->memory.is_released() &&
       (!layout->is_forked || process.read_stat().value_or(ProcessStat()).is_forked))
     return AddressSpace(std::move(target), modules, std::move(layout));
-  return open_memory(process).map([&](const RemoteMemory& memory) {
-    return AddressSpace(std::move(target), modules, memory, open_maps_file(process, memory));
-  });
+  auto files = open_memory_and_maps(process);
+  if (!files && files.error().code == EMFILE) {
+    close_cached_files(modules);
+    files = open_memory_and_maps(process);
+  }
+  if (!files) return forward_error(files);
+  return AddressSpace(std::move(target), modules, files->first, std::move(files->second));
 }
 
 AddressSpace::AddressSpace(std::shared_ptr<CaptureTarget> target, ModuleCache& modules,
@@ -241,8 +251,9 @@ void AddressSpace::refresh_layout() {
   layout_->jit_hints = previous->jit_hints;
   // After an execve during this read, the caller must start again.
   if (std::exchange(has_earlier_descriptors_, false) && !memory_->is_released()) {
-    layout_->memory = *memory_ = open_memory(process_).value_or(previous->memory);
-    layout_->maps_file = std::make_shared<FileDescriptor>(open_maps_file(process_, *memory_));
+    auto files = open_memory_and_maps(process_);
+    layout_->memory = *memory_ = files ? files->first : previous->memory;
+    if (files) layout_->maps_file = std::make_shared<FileDescriptor>(std::move(files->second));
   }
   layout_->check.fault_count = get_fault_count();
   const ProcessStat stat = process_.read_stat().value_or(ProcessStat());

@@ -70,6 +70,7 @@ Result<FileDescriptor> MappedFile::open_file() const {
       image.build_id.empty() ? nullptr : image.find_loaded_segment(image.build_id_address);
   for (const std::string& candidate : list_candidate_paths(*this)) {
     const FileDescriptor inode(open(candidate.c_str(), O_PATH | O_CLOEXEC));
+    if (!inode && errno == EMFILE) return make_system_error(path);
     const auto found = read_file_attributes(inode);
     if (!found) continue;
     // The change time would not do: a new hard link changes it too.
@@ -77,6 +78,7 @@ Result<FileDescriptor> MappedFile::open_file() const {
     // With a build ID, a copy that has taken the file's path is as good as the file.
     if (notes == nullptr && (!is_mapped_inode(inode, *found, mapping) || is_overwritten)) continue;
     FileDescriptor file(open(get_descriptor_path(inode).c_str(), O_RDONLY | O_CLOEXEC));
+    if (!file && errno == EMFILE) return make_system_error(path);
     if (has_bytes(file, 0, {reinterpret_cast<const char*>(&image.header), sizeof(image.header)}) &&
         (notes == nullptr ||
          has_bytes(file, image.build_id_address - notes->p_vaddr + notes->p_offset, fingerprint)))

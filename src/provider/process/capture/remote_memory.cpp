@@ -27,11 +27,12 @@ bool is_address_space_released(const FileDescriptor& file) {
 
 Result<RemoteMemory> RemoteMemory::open(const Process& process, pid_t thread_id) {
   // It comes first, so that `is_released` shows an execve between the two calls.
-  auto page_map = process.open_file(fmt::format("task/{}/pagemap", thread_id)).value_or(FileDescriptor());
+  auto page_map = process.open_file(fmt::format("task/{}/pagemap", thread_id));
+  if (!page_map && page_map.error().code == EMFILE) return forward_error(page_map);
   return process.open_file(fmt::format("task/{}/mem", thread_id)).map([&](FileDescriptor&& file) {
     RemoteMemory memory;
-    memory.files_ =
-        std::make_shared<Files>(Files{process.get_key(), thread_id, std::move(file), std::move(page_map)});
+    memory.files_ = std::make_shared<Files>(
+        Files{process.get_key(), thread_id, std::move(file), std::move(page_map).value_or(FileDescriptor())});
     return memory;
   });
 }
