@@ -115,7 +115,7 @@ Compilers at idle priority, and for the last few programs a test suite, also use
 | DDP, where each rank's loader process sleeps 40 ms a batch | **ranks 1 and 3** |
 
 So 10 of 10 stragglers were named, and **1 of 10 balanced jobs got stragglers**, where the goal is none. In that job, the ranks spent 17% to 50% of their time in the all-reduce.
-The likely cause, not verified: loaders with equal periods keep the phases of their starts, so the latest rank awaits its loader in every step, and the others await that rank.
+The cause, as the next section confirms: loaders with equal periods keep the phases of their starts, so the latest rank awaits its loader in every step, and the others await that rank.
 Such an offset does not vary between periods, so the test cannot reject it, although a faster loader in those ranks alone would gain nothing.
 
 Other results of that test:
@@ -166,7 +166,7 @@ The programs are model-labelled, and were written with knowledge of the rule. Tw
 wall time of spinning, and extra time in the kernel, on cores with two or three runnable threads each.
 
 Limits, by reading: a loader that waits in `epoll_wait` or on a futex with a timeout seems idle, and so does a new process for each batch. Equal ones can still be named. Beside a helper that always
-sleeps, a wait for a slow pipe from outside the rank is missed.
+sleeps, a wait for a slow pipe from outside the rank is missed. A blind program showed a miss of this kind: its helper holds a mutex while it sleeps.
 
 ## The cost for LAMMPS
 
