@@ -21,28 +21,28 @@ dropped member, a repeated event and a false `ENOENT`.
 
 | cluster | runs of 50 to 140 s | calls | faults |
 | --- | --- | --- | --- |
-| 72 or 96 real ranks on 12 or 16 nodes | 6 | 78,128 | about 330 |
-| 24 to 2,000 simulated nodes | 10 | 77,989 | about 500 |
-| 16,000 simulated nodes, 512,000 ranks | 4 | 15,053 | about 140 |
+| 72 or 96 real ranks on 12 or 16 nodes | 8 | 107,935 | 449 |
+| 24 to 2,000 simulated nodes | 12 | 87,211 | 566 |
+| 16,000 simulated nodes, 512,000 ranks | 5 | 17,483 | 172 |
 
-The runs were on commits from bfa5512c to 0821c53a, on one machine that other work kept saturated. The calls include those that failed.
+The runs were on commits from bfa5512c to 56e91a17, on one machine that other work kept saturated. The calls include those that failed.
 
 ## The promises
 
 | promise | evidence in the record | result |
 | --- | --- | --- |
-| 1. Each member is accounted for once. | The sets partition the selection; classes, sums, extremes and a plug-in's sum match exactly the `ok` members. | Held |
+| 1. Each member is accounted for once. | The sets partition the selection; classes, sums, extremes and a plug-in's sum match exactly the `ok` members. | Held for members; **finding 7** for a new node |
 | 2. A write applies at most once, and `ok` and `failed` are true. | Unique marks, counted steps, counted real signals, and lines on the disk | Held |
 | 3. The open fixes the membership. | Descriptors and named groups keep it; an exited or restarted member is never `ok`. | Held |
 | 4. Writes apply in order, also across clients and two live front ends. | Histories and files against the calls' intervals | Held |
 | 5. A call returns by its deadline, labeled partial. | Durations, less measured waits for a CPU, and 250 ms more after a fault of the front end | **Finding 4** |
 | Reads are fresh, and stacks right. | Step counts between the bounds of the writes; a known stack for each rank | Held |
-| `ENOENT` and complete listings need every node. | Jobs, exports and twelve forms of paths with known contents | Held, but for the groups of finding 3 |
+| `ENOENT` and complete listings need every node. | Jobs, exports and twelve forms of paths with known contents | **Finding 7**, and the groups of findings 3 and 6 |
 | A healthy member is `ok` within 4 s, whatever the relays do. | Each absence needs a fault of its node, or of a front end | Held |
 | A `stop` or `resume` lasts, and a lease holds and ends. | `/proc` and `status`, also after `tgfs stacks --stop` and `tgfs down` | Held |
 | Replacements are atomic, and confirmed appends stay. | Whole lines on the disk, after `tgfs cp`, libraries and the mount | Held |
 | `events`, `follow/` and `tail -f` return each item once. | Alternating events and numbered lines, with rotation | Held |
-| Open files and named groups survive a replacement or takeover. | Their later calls | **Findings 1 to 3** |
+| Open files and named groups survive a replacement or takeover. | Their later calls | **Findings 1 to 3**, and 6 |
 | Daemons recover, and the old front end becomes the standby. Groups are released. | `tgfs status` at the end | Held; finding 5 |
 | Relays merge, a daemon stays below 256 MiB, and `tgfs down` ends all. | Received bytes, peak memory, remaining processes | Held |
 
@@ -51,7 +51,7 @@ budgets, rank identity, symbols, Python frames, variables, the diagnosis, the ef
 
 ## Findings
 
-No call returned wrong data, and no write was repeated, lost or reordered.
+No write was repeated, lost or reordered, and no member's data was wrong. One listing was wrongly `complete` (7).
 
 | | finding | outcome |
 | --- | --- | --- |
@@ -59,10 +59,12 @@ No call returned wrong data, and no write was repeated, lost or reordered.
 | 2 | At a takeover, the old front end closed the forwarded clients' groups on the nodes that it still reached. After a cut of 1 s, half of the healthy nodes were `ESTALE` for those descriptors. | The same fix. A repetition with each seed showed neither. |
 | 3 | A primary that is started again before the takeover has no journal, and the standby adopts that. All named groups and open files are lost. | A known issue |
 | 4 | On the mount, the lookups of `views/NAME`, a view's file and `groups/NAME` precede the selector with its `timeout`. Opens were up to 5 s late without a front end, and up to 0.9 s with a healthy one at 16,000 nodes. | A known issue |
-| 5 | A handle whose open or close is lost with its front end stays for an hour: 2 to 66 after a run. | Open; it costs only memory and descriptors. |
-| 6 | Groups that are made while the standby is cut off, or up to about 2 s afterward, are lost in a takeover that follows before it has caught up. | By design, but the manual says "with the same state". |
+| 5 | A handle whose open or close is lost with its front end stays for an hour: 2 to 66 after a run. One also stayed after dropped remote connections alone. | Open; it costs only memory and descriptors. |
+| 6 | Groups that are made while the standby is cut off, or until its link has recovered (8), are lost in a takeover that follows before it has caught up. | By design, but the manual says "with the same state". |
+| 7 | At 16,000 nodes, a cut-off front end admitted a node 47 ms after the takeover. The successor learned of it 8.4 s later, at its next join. Until then, no result named the node, and a listing without its ranks was `complete`. A join waits at most 1 s for the standby. | A known issue. It breaks "a node is named from its admission on". |
+| 8 | After a cut of 5.2 s between primary and standby, the standby's clients timed out for another 9.3 s, probably in TCP's backoff. | Open |
 
-**The [false `ENOENT` of a view](one-path-for-membership.md#the-false-enoent-of-a-view) did not recur** in 3,483 opens of views on the mount at 16,000 nodes, or in about 12,700 on
+**The [false `ENOENT` of a view](one-path-for-membership.md#the-false-enoent-of-a-view) did not recur** in 3,701 opens of views on the mount at 16,000 nodes, or in 15,455 on
 smaller clusters. Three guesses were wrong: exhausted PIDs and a front end with an empty roster give `EHOSTUNREACH`, and evicting the mount's
 names during slow lookups had no effect, on 0.4.0 either. The only such errors, 275 in one run, came while the mount itself was being replaced, when its mount point is an empty
 directory. The original record is gone, so this cannot be shown to be its cause.
@@ -84,7 +86,8 @@ directory. The original record is gone, so this cannot be shown to be its cause.
 
 Each looked like a violation at first. Stopped ranks died of SIGHUP, because the shell job that had started them ended. A node that answers with a reset is `down`
 until it joins again, so it has 15 s, not 3. A replaced simulated node server keeps its own processes and can still confirm a write. A member of a named group is
-`ESTALE` if its node missed that file's open. Signals that are pending at a rank's exit are never counted.
+`ESTALE` if its node missed that file's open. Signals that are pending at a rank's exit are never counted. Under packet loss,
+`tgfs down` once exited with status 3 for a relay that had not responded within its second, and that then ended.
 
 ## Review of changed tests
 
