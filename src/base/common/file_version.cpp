@@ -7,17 +7,14 @@ namespace {
 
 // Of FileVersion::device_id, which is otherwise a hash.
 constexpr uint64_t kUnknownSizeBit = uint64_t{1} << 63;
-constexpr uint64_t kSharedBit = uint64_t{1} << 62;
 
 }  // namespace
 
 bool has_unknown_size(const FileVersion& version) { return (version.device_id & kUnknownSizeBit) != 0; }
 
-bool is_shared_file(const FileVersion& version) { return (version.device_id & kSharedBit) != 0; }
-
-FileVersion make_file_version(const struct stat& status, bool is_size_unknown, bool is_shared) {
-  const uint64_t device_id = ((get_host_id() ^ status.st_dev) & ~(kUnknownSizeBit | kSharedBit)) |
-                             (is_shared ? kSharedBit : 0) | (is_size_unknown ? kUnknownSizeBit : 0);
+FileVersion make_file_version(const struct stat& status, bool is_size_unknown) {
+  const uint64_t device_id =
+      ((get_host_id() ^ status.st_dev) & ~kUnknownSizeBit) | (is_size_unknown ? kUnknownSizeBit : 0);
   return {.device_id = device_id,
           .inode_number = status.st_ino,
           .size = static_cast<uint64_t>(status.st_size),
@@ -27,8 +24,7 @@ FileVersion make_file_version(const struct stat& status, bool is_size_unknown, b
 }
 
 bool is_same_file(const FileVersion& first, FileVersion second) {
-  if ((first.device_id | kSharedBit) == (second.device_id | kSharedBit))
-    return first.inode_number == second.inode_number;
+  if (first.device_id == second.device_id) return first.inode_number == second.inode_number;
   second.device_id = first.device_id;
   second.birth_nanoseconds = first.birth_nanoseconds;  // Not every mount reports it.
   second.permissions = first.permissions;              // A mount can map them.

@@ -7,11 +7,7 @@
 
 namespace tgfs {
 
-FileVersion make_file_version(const struct stat& status, bool is_size_unknown = false,
-                              bool is_shared = false);
-
-// Whether the file is on a file system that several hosts can mount.
-bool is_shared_file(const FileVersion& version);
+FileVersion make_file_version(const struct stat& status, bool is_size_unknown = false);
 
 // Whether the file reports size 0 whatever its content, as in procfs.
 bool has_unknown_size(const FileVersion& version);

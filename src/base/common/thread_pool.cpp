@@ -14,11 +14,6 @@
 #include "base/common/event_count.h"
 
 namespace tgfs {
-namespace {
-
-thread_local bool is_retired = false;
-
-}  // namespace
 
 // Invariant: while a job is queued, a thread that runs no job is awake or waits for the next stall, unless no
 // more threads can be created. So blocked jobs never hold up the queue.
@@ -97,7 +92,7 @@ class ThreadPool::SharedState : public std::enable_shared_from_this<SharedState>
 
   void run_worker(const std::shared_ptr<EventCount>& wakeups) {
     std::unique_lock lock(mutex_);
-    for (TimePoint idle_time = Clock::now(); !is_retired && !is_closed_;) {
+    for (TimePoint idle_time = Clock::now(); !is_closed_;) {
       const TimePoint time = jobs_.empty() ? idle_time + limits_.idle_timeout : get_admission_time();
       if (time > Clock::now()) {
         const uint32_t count = wakeups->get_count();
@@ -150,8 +145,6 @@ bool ThreadPool::retry_thread_creation() { return state_->retry_thread_creation(
 Status ThreadPool::reserve_thread() {
   return state_->reserve_thread() ? Status() : make_pid_limit_error("thread");
 }
-
-void ThreadPool::retire_current_thread() { is_retired = true; }
 
 ThreadPool& get_background_threads() {
   static constexpr ThreadPoolLimits kLimits{.burst_thread_count = 8};

@@ -34,9 +34,6 @@ class ThreadPool {
   // Ensures that a thread is idle for one more job. Returns EAGAIN if none can start.
   Status reserve_thread();
 
-  // Called by a job: its thread exits afterwards, which releases the kernel's state of that thread.
-  static void retire_current_thread();
-
  private:
   class SharedState;
 

@@ -64,11 +64,6 @@ void QueryContext::add_failure(const Error& cause) {
   if (!failure_) failure_ = cause;
 }
 
-uint64_t QueryContext::get_cache_version() {
-  has_used_answers_ = true;
-  return cache_version_;
-}
-
 std::optional<Bytes> QueryContext::find_derived_content(const Digest& key) {
   has_used_answers_ = true;
   return cache_->find_answer(key);

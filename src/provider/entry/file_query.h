@@ -182,8 +182,6 @@ class QueryContext {
   // Whether all answers so far are final. Only then may content that was computed from them be cached, for as
   // long as the cache has the same version.
   bool is_decided() const { return !has_missing_answers() && !failure_; }
-  // For a read that takes such content from a cache of its own.
-  uint64_t get_cache_version();
   // Caches such content with the answers. `key` must cover all other inputs.
   std::optional<Bytes> find_derived_content(const Digest& key);
   void store_derived_content(const Digest& key, const Bytes& content) {

@@ -127,7 +127,7 @@ Result<struct stat> Inode::read_status(Blocking blocking) const {
 }
 
 FileVersion Inode::make_version(const struct stat& status) const {
-  FileVersion version = make_file_version(status, has_unknown_size_, is_shared());
+  FileVersion version = make_file_version(status, has_unknown_size_);
   // `status` may be that of another host's replacement. See check_identity.
   if (mount_kind_ == MountKind::kFuse) version.inode_number = expected_number_;
   version.birth_nanoseconds = birth_nanoseconds_;

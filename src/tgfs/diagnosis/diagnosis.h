@@ -83,8 +83,6 @@ struct Diagnosis {
   std::vector<Remark> unobserved;
   // Set if further samples can decide the verdict: how long that takes at least.
   std::optional<Duration> decision_delay;
-  bool may_await_other_job = false;  // With kHung: any other process may be able to end a wait of its ranks.
-  bool has_pending_proof = false;    // The number of these samples matters, not the time between them.
 };
 
 // Returns the text of a set of ranks within a sentence.
