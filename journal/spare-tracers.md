@@ -95,8 +95,20 @@ Without it, most workers' main threads miss 5 of their 66 pages.
 `kill` sends one signal and confirms nothing, at 6-12 us a rank. A stop saves its row three times, sends two signals, and reads `status` nine times at 6 us each, so
 those reads alone exceed the target. Of 340 us for a stop and a resume, the rows' files take about 85, `status` 55 and the handoffs between threads 35.
 
+`alternatives/mapped-stop-table.patch` has two further designs. Three cores of a shared machine, three alternating runs, medians of 7 rounds in ms:
+
+| design | `stop` | `resume` | against `kill` |
+| --- | --- | --- | --- |
+| 18779d7c | 62-71 | 22-24 | 12.0-12.4 |
+| Rows in one mapped table | 43-46 | 21-23 | 8.7-8.9 |
+| A worker yields to its rank instead of sleeping | 56-63 | 22-25 | 8.6-11.2 |
+| Both | 41-49 | 22-23 | 8.0-10.4 |
+
+The mapped table is only an upper bound of the gain: it is in no file, so it does not outlive its node server. Neither design is used. With both, `resume` alone, which
+confirms nothing, still takes 3 times as long as the two `kill` commands, and the target allows 2.5 for `stop` too. A real table would also need slots that survive a crash during a write.
+
 ## Next steps
 
-- One mapped table in place of a file for each stop, and stops as steps of a pass, so that no worker sleeps for a rank.
+- Stops as steps of a pass, so that no worker sleeps for a rank, and a profile of the 40 us that `resume` takes for each.
 - The open costs 0.5-0.9 ms more than a read. Each start of a process, such as the client's, makes it identify all ranks again.
 - Arming a timer still waits for an interprocessor call, and the floor's interrupt does not ([one-sampler.md](one-sampler.md#the-roofline)).
