@@ -208,12 +208,60 @@ The repair is as fast as before. Cells are p50 / worst in ms at 2,000 nodes on 2
 | before | 70 / 88 | 71 / 89 | 72 / 90 | 91 / 545 | 91 / 132 | 64 / 1,008 | 61 / 1,027 | 173 / 750 |
 | after | 72 / 86 | 73 / 91 | 73 / 131 | 90 / 415 | 91 / 148 | 66 / 1,057 | 62 / 1,023 | 142 / 717 |
 
-One early read with all faults lacked a healthy rank before the change, and none after it. The cause was not examined.
+One early read with all faults lacked a healthy rank before the change, and none after it. The cause is [below](#beside-lost-hosts).
 
-**What remains** comes mostly from the failure detector.
+**What remained** came mostly from the failure detector; see [below](#a-queue-is-not-a-lost-host).
 
 - SYN probes start after 45 ms of silence and time out after 3 ms, even when `LinkEvidence::queue_delay` has raised the threshold. The next step is to pass that delay to `get_host_silence`.
 - The first read after the limit is set took 0.5-2.1 s, before the change 0.5-1.7 s, and with 0.4.0 0.2-0.3 s. We infer that the sudden queue makes all hosts look silent, whose bypasses have no rate limit.
   A parent could limit them while most of its hosts are silent at once.
 
 Without a limit, a read at 2,048 nodes sends as many TCP segments as with 0.4.0, 1% more packets and 6% more bytes, both before the change. So packets hardly explain a slower read on one machine.
+
+## Beside lost hosts
+
+An early read under all faults once lacked a healthy rank. With 3% loss that happens in about one read of seven:
+`bench/run network --nodes 2400 --hosts 30 --shift-levels --rounds 12 --samples 60 --conditions loss=3+top_relay_host+lost_hosts+hung_nodes+early`.
+
+A log of the link states explained seven of eight cases. A bypass had lost its SYN. Its host answered the SYN probes, so the link counted as late. But the links to lost hosts
+had used up the budget of probes, so no second connection started, and the kernel's own retry takes 1 s. The cells are from four cores of a loaded machine.
+
+| change, by itself | reads of 60 that lack a healthy node | p50 / worst in ms |
+| --- | --- | --- |
+| None, three runs | 7, 12, 7 | 255-271 / 1,095-1,250 |
+| Lateness starts only once the link itself has acknowledged the probe | 9 | 281 / 1,262 |
+| Links to silent hosts leave the budget's reserve to the others | 4 | 203 / 1,011 |
+| A link that a SYN probe has overtaken is repaired at once, outside the budget | 0 | 168 / 763 |
+| **All three**, alternating with the first row | 0, 0, 0 | 137-148 / 803-862 |
+
+The middle rows are single runs, and include the next two changes. The first of them gains nothing by itself, because such a link counts as silent after 500 ms.
+
+- One miss in 60 remained at first, on a new link whose hello was acknowledged. We infer that its four speculative connections were spent within milliseconds. They now start after 0, 30, 120 and 270 ms.
+- The slowest first reads had a load delay of 150 ms or more at a hung node's relay, which counts twice. It came from a past pause or partition, and a busy session sends no
+  heartbeats that would correct it. One sample now adds at most 25 ms plus an eighth, and the estimate decays within seconds. A limit without the decay left one of 163 ms.
+
+A history also showed a healthy node that became suspect as *late* below a relay that was partly cut off. We infer that a firewall which drops a host's own output leaves no packet in flight, and so no
+silence. The front end now dials late nodes after 1 s. The simulator shows that mechanism; the history itself was not reproduced.
+
+## A queue is not a lost host
+
+Under a sudden packet rate limit, each top relay found all 32 children silent after 62 ms, and bypassed them without a rate limit. The steps were tried in this order, with a few short runs each.
+
+| step | outcome |
+| --- | --- |
+| Limit the bypasses while most children are silent | Rejected on paper. A lost rack looks the same. |
+| A host is probed only after another one has answered in time, or after 250 ms | Covers the parent's own queue, but not the peer's. Worst reads of 250-980 ms. |
+| One probe stays open for 250 ms, and its round trip delays the other probes for 10 s | The median fell to about 185 ms. But relays were now hedged as late, and the new links of each hedge looked silent after 20 ms. Worst reads of about 1.1 s. |
+| No hedge below a relay that has responded again, and none for 250 ms while a link has been silent for 60 ms | Worst reads of 435-535 ms. |
+| The latter while any output is unacknowledged, and a needless hedge raises the hedge delay | As in the next table. By reading, the hedge of a paused relay can start up to 30 ms later, and after 250 ms under continuous requests. |
+
+| three alternating runs of 30 reads, ms | p50 | first | worst | datagrams a read |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 181-182 | 176-435 | 231-435 | 0 |
+| Before | 195-211 | 675-1,780 | 1,114-1,960 | 384-728 |
+| After | 189-191 | 253-271 | 253-271 | 64-74 |
+
+No test covers the measurement of the queue, which needs a traffic shaper.
+
+At 16,000 nodes on 100 hosts, the median early read under all faults fell from 228-238 ms (two runs of 45 reads) to 101 (one of 300). The first reads did not clearly gain: the worst took 805 and 830 ms before, and 1,022 after, in
+a run from which the host withheld a fifth of the CPU time. With 4,000 daemons on a lost host, the first read took 1,027 ms, and the early one 306.
