@@ -34,13 +34,22 @@ void look_up_entry(fuse_req_t request, const InodePointer& parent, const char* n
     return reply_entry(request, parent, path, {{kReadOnlyFileAttributes}});
   const auto reply = make_callback<PathStatus>(request, OnInterrupt::kFail,
                                                std::bind_front(reply_entry, request, parent, path));
-  const auto record_and_reply = [reply, path, weak_state = state.weak_from_this(),
-                                 thread = fuse_req_ctx(request)->pid,
+  const pid_t thread = fuse_req_ctx(request)->pid;
+  const auto record_and_reply = [&state, reply, path, thread,
                                  start = Clock::now()](const Result<PathStatus>& status) {
-    if (const auto live_state = weak_state.lock()) live_state->walk_timer.add_lookup(thread, path, start);
+    state.walk_timer.add_lookup(thread, path, start);
     reply(status);
   };
-  state.file_system.look_up_path(get_lookup_path(path), record_and_reply);
+  // The kernel does not keep this directory, and no walk ends at it.
+  const uint64_t id = state.slow_lookups.add_lookup(
+      thread, name, [record_and_reply] { record_and_reply(PathStatus{{kDirectoryAttributes}}); });
+  state.file_system.look_up_path(
+      get_lookup_path(path),
+      [record_and_reply, id, weak_state = state.weak_from_this()](const Result<PathStatus>& status) {
+        if (const auto live_state = weak_state.lock();
+            live_state && live_state->slow_lookups.remove_lookup(id))
+          record_and_reply(status);
+      });
 }
 
 void forget_inode(fuse_req_t request, fuse_ino_t id, uint64_t lookup_count) {

@@ -23,6 +23,9 @@ std::optional<Attributes> RemoteNamespace::predict_attributes(std::string_view p
   if (find_partial_entry_directory(path)) return kReadOnlyFileAttributes;
   const Result<Path> parsed = parse_path(path);
   if (!parsed || parsed->components.empty() || !is_distributed_path(*parsed)) return std::nullopt;
+  if (parsed->components.size() == 2 && has_literal_component(*parsed, 0, kViewsDirectory) &&
+      parsed->get_selector_count() == 0)
+    return kDirectoryAttributes;
   return get_implied_attributes(classify_path(*parsed));
 }
 
