@@ -100,13 +100,16 @@ bool is_awaiting_first_response(FrontEnd& front_end) {
 // clients that wait until then reach the successor.
 std::shared_ptr<void> defer_clients(EventLoop& loop, FrontEnd& front_end, ClientServer& server,
                                     const FrontEndActivity& activity) {
-  if (!is_awaiting_first_response(front_end)) return nullptr;
+  const Replicator& replicator = front_end.get_replicator();
+  if (!replicator.is_awaiting_standby() && !is_awaiting_first_response(front_end)) return nullptr;
   server.set_accepting(false);
   const auto timer = std::make_shared<std::unique_ptr<Timer>>();
   *timer = loop.create_timer(
-      [&front_end, &server, &activity, &self = *timer, deadline = Clock::now() + kFirstResponseTimeout] {
+      [&front_end, &replicator, &server, &activity, &self = *timer,
+       deadline = std::max(Clock::now(), replicator.get_wait_end()) + kFirstResponseTimeout] {
         if (activity.phase == FrontEndPhase::kSteppingDown) return;
-        if (Clock::now() >= deadline || !is_awaiting_first_response(front_end))
+        if (!replicator.is_awaiting_standby() &&
+            (Clock::now() >= deadline || !is_awaiting_first_response(front_end)))
           return server.set_accepting(true);
         self->set_expiry(Clock::now() + kFirstResponsePollInterval);
       });
@@ -208,6 +211,7 @@ Status run_front_end(const DaemonOptions& options, Startup& startup, const Super
   const auto record = attach_session_record(options, settings, runtime, *config);
   if (!record) return forward_error(record);
   if (supervision != nullptr) config->on_successor = std::bind_front(step_down, std::cref(*supervision));
+  config->has_lost_journal = supervision != nullptr && supervision->restart_cause.empty();
   config->run_tasks = run_in_parallel;
   config->check_join = std::bind_front(check_advertised_address, runtime.get_config().identity.address);
   const auto front_end =

@@ -267,8 +267,8 @@ void Coordinator::set_standby_address(const std::string& address) {
   if (std::exchange(session_.standby_address, address) != address) ++session_.version;
 }
 
-void Coordinator::save_roster_snapshot() {
-  roster_.request_snapshot();
+void Coordinator::save_roster_for_standby() {
+  roster_.record_standby();
   saver_.start_save();
 }
 

@@ -115,7 +115,7 @@ class Coordinator final : public StateMachine {
   void set_successor_handler(std::string own_address, SuccessorHandler on_successor);
   // Tells the daemons where to join if this front end is lost.
   void set_standby_address(const std::string& address);
-  void save_roster_snapshot();
+  void save_roster_for_standby();
   TimerId start_timer(TimePoint time, std::function<void()> on_expiry);
   void cancel_timer(TimerId id) { timers_.erase(id); }
 

@@ -109,9 +109,10 @@ std::optional<RosterUpdate> Roster::take_update(std::span<const Join> joins) {
   saved_record_count_ += record_count;
   std::string bytes;
   ByteWriter writer(bytes);
-  writer.write(
-      update.is_snapshot ? header_ : Header{header_.id, header_.epoch, header_.lost_plan, header_.version},
-      record_count);
+  writer.write(update.is_snapshot ? header_
+                                  : Header{header_.id, header_.epoch, header_.lost_plan, header_.version,
+                                           header_.has_had_standby},
+               record_count);
   ids.for_each([&](uint64_t id) { writer.write(entries_[id]); });
   for (const Join& join : joins) writer.write(make_entry(join));
   update.bytes = seal_.add_update(bytes);

@@ -87,6 +87,12 @@ class Roster {
     has_unsaved_header_ = true;
   }
 
+  bool has_had_standby() const { return header_.has_had_standby; }
+  void record_standby() {
+    header_.has_had_standby = true;
+    request_snapshot();
+  }
+
   // The saved form of the front end's JobHistory.
   const std::string& get_job_history() const { return header_.job_history; }
   void set_job_history(std::string history) {
@@ -168,11 +174,12 @@ class Roster {
     uint64_t epoch = 0;
     PlanSummary lost_plan;  // The newest known plan of another roster, or of a later version of this one.
     RosterVersion version;
+    bool has_had_standby = false;
     // Folded: the nodes of a lost roster, as far as a record has named them. Only a snapshot has them.
     std::string lost_node_names;
     std::string job_history;  // Only a snapshot has it.
 
-    TGFS_FIELDS(id, epoch, lost_plan, version, lost_node_names, job_history)
+    TGFS_FIELDS(id, epoch, lost_plan, version, has_had_standby, lost_node_names, job_history)
   };
 
   // Returns the record of the roster as it will be with `joins`.

@@ -16,7 +16,8 @@ class FrontEndMachine final : public FrontEnd {
  public:
   FrontEndMachine(Environment& environment, DaemonConfig config, FrontEndConfig front_end_config,
                   Roster roster)
-      : identity_(std::move(config.identity)),
+      : environment_(environment),
+        identity_(std::move(config.identity)),
         coordinator_(environment, config.timing, front_end_config.epoch, front_end_config.fan_out,
                      std::move(roster), std::move(front_end_config.save_roster),
                      std::move(front_end_config.check_join)),
@@ -25,17 +26,22 @@ class FrontEndMachine final : public FrontEnd {
                 front_end_config.run_tasks, front_end_config.load_limits),
         queries_(environment, coordinator_, config.budget) {
     coordinator_.set_restart_operation_number(front_end_config.start_time_us);
-    coordinator_.set_successor_handler(
-        identity_.address,
+    const auto step_down =
         [&environment, on_successor = std::move(front_end_config.on_successor)](const ContactReport& report) {
           if (on_successor) on_successor(report);
           environment.request_exit(
               make_error(ESTALE, "the standby at {} has taken over the session", report.front_end_address));
-        });
+        };
+    coordinator_.set_successor_handler(identity_.address, step_down);
+    if (front_end_config.has_lost_journal && coordinator_.get_roster().has_had_standby())
+      replicator_.start_standby_wait(step_down);
     coordinator_.set_query_handler(std::bind_front(&QueryBroker::handle_request, &queries_));
   }
 
   void handle_message(LinkId link, std::string_view message) override {
+    if (replicator_.is_awaiting_standby() &&
+        !std::holds_alternative<StandbyFrame>(decode_value<Message>(message).value_or(ContactQuery{})))
+      return environment_.close_link(link);
     coordinator_.handle_message(link, message);
   }
   void handle_link_closed(LinkId link, const Error& error) override {
@@ -43,6 +49,7 @@ class FrontEndMachine final : public FrontEnd {
     coordinator_.handle_link_closed(link, error);
   }
   void advance_time() override {
+    if (replicator_.is_awaiting_standby()) return environment_.set_wakeup(replicator_.get_wait_end());
     coordinator_.advance_time();
     groups_.stop_idle_plugins();
   }
@@ -114,6 +121,7 @@ class FrontEndMachine final : public FrontEnd {
   }
 
  private:
+  Environment& environment_;
   DaemonIdentity identity_;
   Coordinator coordinator_;
   Replicator replicator_;

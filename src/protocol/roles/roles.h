@@ -46,6 +46,7 @@ struct FrontEndConfig {
   LoadLimits load_limits;
   // Optional. Runs when a daemon reports that a standby has taken over. The front end then exits with ESTALE.
   std::function<void(const ContactReport& report)> on_successor;
+  bool has_lost_journal = false;  // A standby that has it then takes over. Needs `on_successor`.
 };
 
 class FrontEnd : public StateMachine, public SessionService {

@@ -13,8 +13,9 @@ inline constexpr Duration kLinkTimeout = std::chrono::seconds(15);
 // for each record, and a PrimaryStatus. Later changes follow as they happen.
 struct Subscription {
   std::string standby_address;
+  bool has_state = false;  // Of an earlier link.
 
-  TGFS_FIELDS(standby_address)
+  TGFS_FIELDS(standby_address, has_state)
 };
 
 // As RosterUpdate. The standby answers with a RosterAcknowledgment.
@@ -47,6 +48,14 @@ struct Dismissal {
   TGFS_FIELDS(refusal)
 };
 
+// The answer to a Subscription of a standby that has the state which the primary has lost. The standby must
+// take over.
+struct Handover {
+  uint64_t epoch = 0;
+
+  TGFS_FIELDS(epoch)
+};
+
 // In both directions, for the clients on the standby's host. A response thus follows the changes of its call.
 struct ClientData {
   std::string_view bytes;
@@ -55,7 +64,7 @@ struct ClientData {
 };
 
 using Frame = std::variant<Subscription, RosterChange, RosterAcknowledgment, JournalChange, StatusQuery,
-                           PrimaryStatus, Dismissal, ClientData>;
+                           PrimaryStatus, Dismissal, ClientData, Handover>;
 
 inline void send_frame(Environment& environment, LinkId link, const Frame& frame) {
   send_message(environment, link, StandbyFrame{encode_value(frame)});

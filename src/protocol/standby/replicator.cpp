@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kTickInterval = std::chrono::seconds(1);
 // A join waits this long for the standby to have the new daemon.
 constexpr Duration kMaxMirrorWait = std::chrono::seconds(1);
+// A standby without a link connects every 100 ms.
+constexpr Duration kMaxStandbyWait = std::chrono::milliseconds(1500);
 constexpr size_t kMaxWitnessCount = 7;
 constexpr size_t kMaxReserveCount = 16;
 constexpr const char* kStandbyKey = "standby";  // Its address, in JournalTable::kLineage.
@@ -72,8 +74,12 @@ void Replicator::send_change(const replication::Frame& frame) {
 
 void Replicator::handle_frame(LinkId link, std::string_view bytes) {
   const auto frame = decode_value<replication::Frame>(bytes);
-  if (const auto* subscription = frame ? std::get_if<replication::Subscription>(&*frame) : nullptr)
+  if (const auto* subscription = frame ? std::get_if<replication::Subscription>(&*frame) : nullptr) {
+    if (is_awaiting_standby() && subscription->has_state)
+      return hand_over(link, subscription->standby_address);
+    if (is_awaiting_standby()) wait_end_ = {};
     return accept_standby(link, subscription->standby_address);
+  }
   if (link != link_) return;  // A refused standby closes its link itself.
   if (!frame) return close_link();
   silent_tick_count_ = 0;
@@ -84,6 +90,23 @@ void Replicator::handle_frame(LinkId link, std::string_view bytes) {
   } else if (unacknowledged_count_ > 0 && --unacknowledged_count_ == 0) {
     finish_mirroring();
   }
+}
+
+void Replicator::start_standby_wait(Coordinator::SuccessorHandler on_handover) {
+  on_handover_ = std::move(on_handover);
+  wait_end_ = environment_.get_time() + kMaxStandbyWait;
+}
+
+void Replicator::hand_over(LinkId link, const std::string& address) {
+  const uint64_t epoch = coordinator_.get_session().epoch;
+  send_frame(environment_, link, replication::Handover{epoch});
+  wait_end_ = kNever;
+  // With a witness, this host takes over again if the standby is lost now.
+  const std::vector<std::string> witnesses =
+      choose_reserve_witnesses(coordinator_.get_roster().get_entries());
+  on_handover_({.epoch = epoch,
+                .front_end_address = address,
+                .sender_address = witnesses.empty() ? "" : witnesses.front()});
 }
 
 void Replicator::accept_standby(LinkId link, const std::string& address) {
@@ -99,7 +122,7 @@ void Replicator::accept_standby(LinkId link, const std::string& address) {
   check_link();
   journal_->put_record(JournalTable::kLineage, kStandbyKey, address);
   coordinator_.set_standby_address(address);
-  coordinator_.save_roster_snapshot();
+  coordinator_.save_roster_for_standby();
 }
 
 // Invariant: a responsive standby has each daemon before its admission, and so never omits one silently.

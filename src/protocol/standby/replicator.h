@@ -21,6 +21,13 @@ class Replicator final : public StateJournal {
   bool has_standby() const { return has_witnesses_ && silent_tick_count_ <= kMaxLateTickCount; }
   void handle_link_closed(LinkId link);
 
+  // For a front end without the session's journal, whose first heartbeat makes the nodes release all groups.
+  // It waits a short time for a standby that has the journal, and then runs `on_handover` instead.
+  void start_standby_wait(Coordinator::SuccessorHandler on_handover);
+  // While this is in the future, the front end must contact no daemon.
+  TimePoint get_wait_end() const { return wait_end_; }
+  bool is_awaiting_standby() const { return environment_.get_time() < wait_end_; }
+
   Records load_records(JournalTable table) const override { return journal_->load_records(table); }
   void put_record(JournalTable table, const std::string& key, std::string_view value) override;
   void erase_record(JournalTable table, const std::string& key) override;
@@ -32,6 +39,7 @@ class Replicator final : public StateJournal {
 
   void handle_frame(LinkId link, std::string_view bytes);
   void accept_standby(LinkId link, const std::string& address);
+  void hand_over(LinkId link, const std::string& address);
   void mirror_roster(const RosterUpdate& update, std::function<void()> on_done);
   void finish_mirroring();
   void send_change(const replication::Frame& frame);
@@ -51,6 +59,8 @@ class Replicator final : public StateJournal {
   int silent_tick_count_ = 0;
   uint64_t unacknowledged_count_ = 0;  // Of the roster's changes.
   std::function<void()> on_mirrored_;
+  TimePoint wait_end_;
+  Coordinator::SuccessorHandler on_handover_;
   Coordinator::TimerId check_timer_;
   Coordinator::TimerId mirror_timer_;
 };

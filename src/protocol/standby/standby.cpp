@@ -72,6 +72,11 @@ void Standby::handle_frame(const replication::Frame& frame) {
     config_.clients.on_data(data->bytes);
   } else if (const auto* dismissal = std::get_if<replication::Dismissal>(&frame)) {
     request_exit(dismissal->refusal ? Status(tl::unexpected(*dismissal->refusal)) : Status());
+  } else if (const auto* handover = std::get_if<replication::Handover>(&frame)) {
+    log_event("takes over: the front end at {} has started without the session's state",
+              daemon_.join_address);
+    epoch_ = std::max(epoch_, handover->epoch);
+    take_over();
   }
 }
 
@@ -151,8 +156,7 @@ void Standby::advance_time() {
   } else if (witnesses_.is_loss_confirmed()) {
     log_event("takes over: the front end at {} has been silent for {}", daemon_.join_address,
               format_duration(primary_silence_));
-    config_.on_takeover({compute_first_epoch(epoch_, daemon_.identity.incarnation), std::move(roster_)});
-    return request_exit({});
+    return take_over();
   } else {
     witnesses_.send_queries();
   }
@@ -162,9 +166,14 @@ void Standby::advance_time() {
     link_ = environment_.open_link(daemon_.join_address);
     link_silence_ = {};
     snapshot_.emplace();
-    send_frame(environment_, link_, replication::Subscription{daemon_.identity.address});
+    send_frame(environment_, link_, replication::Subscription{daemon_.identity.address, !roster_.empty()});
   }
   send_frame(environment_, link_, replication::StatusQuery{});
+}
+
+void Standby::take_over() {
+  config_.on_takeover({compute_first_epoch(epoch_, daemon_.identity.incarnation), std::move(roster_)});
+  request_exit({});
 }
 
 // An open link would delay the exit.

@@ -50,6 +50,7 @@ class Standby final : public StateMachine {
   void apply_change(const JournalChange& change);
   void close_link();
   bool is_primary_suspect() const;
+  void take_over();
   void request_exit(Status status);
 
   Environment& environment_;

@@ -102,10 +102,10 @@ class SessionShutdown {
   bool has_saved_address() const { return session_.has_state(SavedState::kAddress); }
 
   // Ends the daemons through the tree. With `should_wait`, first lets those that were out of contact come up.
-  Status request_shutdown(bool should_wait) {
+  Status request_shutdown(bool should_wait, Duration probe_timeout = kProbeTimeout) {
     Result<AdminClient> client = AdminClient::connect(session_.get_path());
     if (!client) return forward_error(client);
-    auto daemons = client->get_topology(kProbeTimeout);
+    auto daemons = client->get_topology(probe_timeout);
     if (!daemons) return forward_error(daemons);
     const Names started_hosts(record_.started_hosts.begin(), record_.started_hosts.end());
     for (const DaemonStatus& status : *daemons) {
@@ -181,7 +181,8 @@ class SessionShutdown {
       if (Result<AdminClient> client = AdminClient::connect(session_.get_path()))
         std::ignore = wait_until_up(*client, SIZE_MAX, {.stall_timeout = kRejoinTimeout});
     }
-    return request_shutdown(/*should_wait=*/true);
+    // The new front end first waits for its standby.
+    return request_shutdown(/*should_wait=*/true, AdminClient::kDefaultTimeout);
   }
 
   void save_record() {

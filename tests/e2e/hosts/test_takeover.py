@@ -75,6 +75,16 @@ def kill_front_end(network, host):
     network.run_command("kill", "-KILL", supervisor_pid, host=host)
 
 
+def test_primary_that_is_started_again_before_the_takeover_loses_no_group(network, client):
+    assert client.evaluate("(file := session.open('jobs/job/@all/status', timeout='60s')) and 0") == 0
+    network.run_command("tgfs", "mkdir", "groups/kept", host=STANDBY_HOST)
+    kill_front_end(network, "login")
+    network.run_command("tgfs", "up")
+    assert network.run_command("tgfs", "ls", "groups").stdout.split() == ["kept"]
+    assert client.evaluate("file.read().is_complete") is True
+    network.run_command("tgfs", "down")
+
+
 @pytest.mark.parametrize("should_run_up", [False, True])
 def test_rebooted_primary_can_end_the_session_or_become_the_standby(network, rank_pids, should_run_up):
     network.run_command("tgfs", "up", "--hosts", ",".join(NODES), "--standby", STANDBY_HOST)

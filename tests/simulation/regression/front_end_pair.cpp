@@ -1,7 +1,5 @@
 #include "front_end_pair.h"
 
-#include "protocol/standby/replicator.h"
-
 namespace tgfs::simulation {
 
 FrontEndPair::FrontEndPair(Scheduler& scheduler, Cluster& cluster)
@@ -36,6 +34,7 @@ void FrontEndPair::reboot_host(size_t side, Duration duration) {
   Side& state = sides_.at(side);
   state.journal = std::make_shared<MemoryJournal>();
   state.successor.reset();
+  state.has_rebooted = true;
   state.is_standby = state.roster.empty();
   scheduler_.schedule_after(duration, [this, side] { start_incumbent(side); });
 }
@@ -59,6 +58,7 @@ void FrontEndPair::start_incumbent(size_t side) {
   });
   incumbent.process.start(state.is_standby ? create_standby(state, std::move(config))
                                            : create_primary(state, std::move(config)));
+  state.has_rebooted = false;
 }
 
 std::unique_ptr<StateMachine> FrontEndPair::create_primary(Side& side, DaemonConfig config) {
@@ -80,7 +80,8 @@ std::unique_ptr<StateMachine> FrontEndPair::create_primary(Side& side, DaemonCon
           [&side](const ContactReport& report) {
             side.successor = report;
             side.is_standby = true;
-          }};
+          },
+      .has_lost_journal = side.has_rebooted};
   Incumbent& incumbent = *side.incumbent;
   auto front_end =
       create_front_end(incumbent.process, std::move(config), std::move(front_end_config)).value();

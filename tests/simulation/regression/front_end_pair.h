@@ -3,6 +3,7 @@
 
 #include <array>
 
+#include "protocol/standby/replicator.h"
 #include "protocol/standby/standby.h"
 #include "simulator/cluster.h"
 
@@ -15,7 +16,10 @@ struct Incumbent {
   uint64_t term = 0;
   bool has_exited = false;
 
-  bool is_serving() const { return front_end != nullptr && process.is_running() && !has_exited; }
+  bool is_serving() const {
+    return front_end != nullptr && process.is_running() && !has_exited &&
+           !front_end->get_replicator().is_awaiting_standby();
+  }
 };
 
 // Side 0 replaces the front end of `cluster`, which must not start its own.
@@ -40,6 +44,7 @@ class FrontEndPair {
     uint64_t epoch = 0;
     std::shared_ptr<StateJournal> journal = std::make_shared<MemoryJournal>();
     bool is_standby = false;
+    bool has_rebooted = false;  // Since the latest start of a process.
     std::optional<ContactReport> successor;
     Incumbent* incumbent = nullptr;
   };

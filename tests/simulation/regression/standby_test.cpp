@@ -112,6 +112,20 @@ TEST(StandbyTest, GroupIsCompleteAgainWithinThreeSecondsOfALostHost) {
   }
 }
 
+TEST(StandbyTest, PrimaryThatRestartsWithoutItsJournalHandsOver) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    StandbyRun run(seed, /*is_tracing=*/false);
+    RoamingClient& client = run.add_client();
+    ASSERT_TRUE(run.run_call(client, 0, &RoamingClient::open_group));
+    run.scheduler.run_for(1s);
+    run.pair.reboot_host(0, 200ms);
+    ASSERT_TRUE(run.scheduler.run_until([&] { return run.pair.get_incumbent(1).is_serving(); }, 3s));
+    EXPECT_TRUE(run.run_call(client, 1, &RoamingClient::write_group));
+    EXPECT_TRUE(run.scheduler.run_until([&] { return run.pair.find_protected_primary() != nullptr; }, 3s));
+    EXPECT_EQ(run.scheduler.get_violation().value_or(""), "");
+  }
+}
+
 TEST(StandbyTest, PrimaryThatReceivesNothingIsReplacedWithinThreeSeconds) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     StandbyRun run(seed, /*is_tracing=*/false);
