@@ -52,6 +52,19 @@ def test_pending_reads_continue_at_the_successor(cluster, client, signal_number)
     wait_until(lambda: cluster.count_open_groups() == 0, "the release of the groups")
 
 
+def test_close_that_is_lost_with_the_front_end_releases_its_group(cluster, client):
+    with tgfs.Session(cluster.session_directory) as idle_client:
+        idle_file = idle_client.open("jobs/sim/@0/stack", timeout=TIMEOUT)
+        kept_file = client.open("jobs/sim/@1/stack", timeout=TIMEOUT)
+        closed_file = client.open("jobs/sim/@2/stack", timeout=TIMEOUT)
+        [front_end] = cluster.get_daemons("front_end")
+        os.kill(front_end.pid, signal.SIGSTOP)
+        closed_file.close()
+        assert kept_file.read().members.ok == {1}
+        wait_until(lambda: cluster.count_open_groups() == 2, "the release of the closed group")
+        assert idle_file.read().members.ok == {0}
+
+
 def test_groups_keep_their_membership(cluster, client):
     cluster.kill_daemons("sim15")
     (cluster.mount / "groups/early").mkdir()

@@ -27,8 +27,9 @@ uint64_t compute_order_checksum(std::span<const RosterEntry> entries) {
 struct HandleRecord {
   OperationQueues::QueueId queue = 0;
   MemberFiles files;
+  uint64_t client_key = 0;
 
-  TGFS_FIELDS(queue, files)
+  TGFS_FIELDS(queue, files, client_key)
 };
 
 // The member counts of consecutive nodes, as pairs of a count and its number of repetitions.
@@ -106,15 +107,26 @@ void GroupManager::inherit_handles() {
   StateJournal::Records owners = journal_->load_records(JournalTable::kLeaseOwners);
   for (const auto& [key, value] : journal_->load_records(JournalTable::kHandles)) {
     const GroupHandle id = decode_value<GroupHandle>(key).value();
-    const auto [queue, files] = decode_value<HandleRecord>(value).value();
+    const auto [queue, files, client_key] = decode_value<HandleRecord>(value).value();
     queues_.inherit_queue(queue, files.group,
                           decode_value<LeaseOwner>(owners[encode_value(queue)]).value_or(kNoLeaseOwner));
     if (files.file_group != 0) coordinator_.add_group(files.file_group);
-    handles_[id] = {.files = files, .queue = queue, .has_abandoned_reads = std::make_shared<bool>(false)};
+    handles_[id] = {.files = files,
+                    .queue = queue,
+                    .client_key = client_key,
+                    .has_abandoned_reads = std::make_shared<bool>(false)};
     unclaimed_handles_.insert(id);
   }
   coordinator_.start_timer(coordinator_.get_time() + kInheritanceDuration, [this] {
     for (const GroupHandle id : std::exchange(unclaimed_handles_, {})) close_group(id);
+  });
+}
+
+void GroupManager::close_unclaimed_groups(uint64_t client_key) {
+  std::erase_if(unclaimed_handles_, [&](GroupHandle id) {
+    if (handles_.at(id).client_key != client_key) return false;
+    close_group(id);
+    return true;
   });
 }
 
@@ -137,7 +149,7 @@ std::string GroupManager::save_group(GroupHandle handle) {
   for (const Share& share : membership.shares)
     shares.push_back({share.reached_count, share.missing_count, std::string(share.unit)});
   journal_->put_record(JournalTable::kHandles, encode_value(handle),
-                       encode_value(HandleRecord{group.queue, group.files}));
+                       encode_value(HandleRecord{group.queue, group.files, group.client_key}));
   std::string checkpoint;  // As GroupCheckpoint, without a copy of the membership.
   ByteWriter(checkpoint)
       .write(coordinator_.get_session().lineage_id, handle, format_components(group.path), group.is_control,

@@ -64,6 +64,10 @@ class GroupManager final : public GroupService {
   std::string save_group(GroupHandle handle) override;
   Result<GroupHandle> restore_group(std::string_view bytes, const GroupOptions& options) override;
   void allow_restore(GroupHandle handle) override { handles_.at(handle).may_be_restored = true; }
+  void set_client_key(GroupHandle handle, uint64_t client_key) override {
+    handles_.at(handle).client_key = client_key;
+  }
+  void close_unclaimed_groups(uint64_t client_key) override;
 
   void stop_idle_plugins() { filters_.stop_idle_plugins(coordinator_.get_time()); }
   Counters get_counters() const;
@@ -80,6 +84,7 @@ class GroupManager final : public GroupService {
     TimePoint open_deadline;  // The end of the open's timeout.
     Duration write_wait{};
     WriteTag write_tag;
+    uint64_t client_key = 0;
     uint32_t cancellation_count = 0;
     uint32_t owner_count = 1;
     bool may_be_restored = false;

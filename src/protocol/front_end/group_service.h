@@ -172,6 +172,11 @@ class GroupService {
   // Lets the next `restore_group` take a handle that is still open here, because its client has connected
   // again. The handle then needs one more `close_group`.
   virtual void allow_restore(GroupHandle handle) = 0;
+  // Precedes `save_group`. `client_key` names the client that has the checkpoint.
+  virtual void set_client_key(GroupHandle handle, uint64_t client_key) = 0;
+  // Closes the inherited handles of that client which it has not restored. Their open's response, or their
+  // close, was lost with a front end.
+  virtual void close_unclaimed_groups(uint64_t client_key) = 0;
 };
 
 // Administration of the session. Single-threaded, with callbacks as in GroupService.

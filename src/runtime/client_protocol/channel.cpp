@@ -38,7 +38,7 @@ Duration get_path_timeout(std::string_view text) {
 Channel::Channel(FileDescriptor stream, Connector reconnect, bool is_mount)
     : stream_(std::move(stream)), reconnect_(std::move(reconnect)), is_mount_(is_mount) {
   std::ignore = ::getentropy(&client_key_, sizeof client_key_);
-  send_hello();
+  send_hello(/*restore_count=*/0);
 }
 
 void Channel::set_observers(std::function<void()> on_closing, std::function<void()> on_change) {
@@ -46,12 +46,14 @@ void Channel::set_observers(std::function<void()> on_closing, std::function<void
   on_change_ = std::move(on_change);
 }
 
-void Channel::send_hello() {
+uint64_t Channel::get_client_key() const { return client_key_ == 0 ? 0 : client_key_ + ::getpid(); }
+
+void Channel::send_hello(uint64_t restore_count) {
   hello_id_ = ++last_id_;
   const RequestHeader header{.call = hello_id_, .start_time = Clock::now(), .timeout = kNoTimeout};
-  const Request hello = HelloRequest{get_clock_id(), lineage_id_, is_mount_, term_,
-                                     client_key_ == 0 ? 0 : client_key_ + ::getpid()};
-  output_.push_back({std::make_shared<const std::string>(encode_frame(header, hello))});
+  const Request hello =
+      HelloRequest{get_clock_id(), lineage_id_, is_mount_, term_, get_client_key(), restore_count};
+  output_.push_front({std::make_shared<const std::string>(encode_frame(header, hello))});
 }
 
 void Channel::add_call(const Request& request, CallOptions options, Completion<std::string_view> on_done) {
@@ -282,11 +284,14 @@ void Channel::replace_stream() {
   buffer_.clear();
   buffer_offset_ = 0;
   output_.clear();
-  send_hello();
+  uint64_t restore_count = 0;
   for (const auto& [id, make_request] : resources_) {
-    if (const std::optional<Request> request = make_request())
-      output_.push_back({std::make_shared<const std::string>(encode_frame(RequestHeader{}, *request))});
+    const std::optional<Request> request = make_request();
+    if (!request) continue;
+    restore_count += std::holds_alternative<RestoreRequest>(*request) ? 1 : 0;
+    output_.push_back({std::make_shared<const std::string>(encode_frame(RequestHeader{}, *request))});
   }
+  send_hello(restore_count);
   std::vector<CallId> lost_calls;
   for (auto& [id, call] : calls_) {
     if (call.is_sent && call.options.on_recovery) {

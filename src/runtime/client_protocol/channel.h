@@ -79,6 +79,7 @@ class Channel {
   // The stream leads to another host, so round trips are slow.
   void mark_as_remote() { is_remote_ = true; }
   bool is_remote() const { return is_remote_; }
+  uint64_t get_client_key() const;
   bool is_closed() const { return close_cause_.has_value(); }
 
  private:
@@ -112,7 +113,7 @@ class Channel {
   void finish_call(CallId id, Result<std::string_view> body);
   // Fails a call whose response will not arrive.
   void abandon_call(CallId id, Error cause);
-  void send_hello();
+  void send_hello(uint64_t restore_count);
   void flush_output();
   // Returns false at the end of the stream.
   bool receive_input();

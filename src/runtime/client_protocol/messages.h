@@ -30,7 +30,8 @@ struct HelloRequest {
   uint64_t term = 0;  // Of the previous connection too: see SessionService.
   // Random, or 0. A connection takes the files of an earlier one with this key, whose route is lost.
   uint64_t client_key = 0;
-  TGFS_FIELDS(clock_id, lineage_id, is_mount, term, client_key)
+  uint64_t restore_count = 0;  // Of the RestoreRequests that follow. The client has no other file.
+  TGFS_FIELDS(clock_id, lineage_id, is_mount, term, client_key, restore_count)
 
   struct Reply {
     uint32_t lineage_id = 0;
@@ -95,8 +96,9 @@ struct OpenRequest {
   std::string_view path;
   int flags = 0;
   std::optional<MountCaller> caller;
-  uint64_t client_id = 0;  // Of a caller on another host. Otherwise 0, and its PID gives the ClientId.
-  TGFS_FIELDS(new_file, path, flags, caller, client_id)
+  uint64_t client_id = 0;   // Of a caller on another host. Otherwise 0, and its PID gives the ClientId.
+  uint64_t client_key = 0;  // As in HelloRequest. That of a forked process differs from its connection's.
+  TGFS_FIELDS(new_file, path, flags, caller, client_id, client_key)
 
   struct Reply {
     FileTraits traits;

@@ -45,18 +45,18 @@ void RemoteFile::open(Channel& channel, std::string_view path, int flags,
   const Duration timeout =
       file->timeout_ - std::min(caller ? caller->lookup_duration : Duration(), file->timeout_ * 2 / 3);
   const uint64_t client_id = channel.is_remote() ? make_remote_client_id(caller ? caller->pid : 0) : 0;
-  channel.start_call(OpenRequest{file->id_, path, flags, caller, client_id}, {timeout},
-                     [file, deadline = Clock::now() + timeout,
-                      on_done = std::move(on_done)](Result<OpenRequest::Reply> reply) {
-                       if (!reply) return on_done(forward_error(reply));
-                       file->open_timeout_ = std::max(deadline - Clock::now(), Duration());
-                       file->traits_ = reply->traits;
-                       if (file->traits_.is_stream)
-                         file->events_ =
-                             std::make_shared<EventReader>(file->channel_, file->id_, file->timeout_);
-                       file->opened_ = std::move(*reply);
-                       on_done(file);
-                     });
+  channel.start_call(
+      OpenRequest{file->id_, path, flags, caller, client_id, channel.get_client_key()}, {timeout},
+      [file, deadline = Clock::now() + timeout,
+       on_done = std::move(on_done)](Result<OpenRequest::Reply> reply) {
+        if (!reply) return on_done(forward_error(reply));
+        file->open_timeout_ = std::max(deadline - Clock::now(), Duration());
+        file->traits_ = reply->traits;
+        if (file->traits_.is_stream)
+          file->events_ = std::make_shared<EventReader>(file->channel_, file->id_, file->timeout_);
+        file->opened_ = std::move(*reply);
+        on_done(file);
+      });
 }
 
 std::optional<Request> RemoteFile::make_restore_request() const {

@@ -239,6 +239,10 @@ void FileSystem::add_unknown_report(std::string_view report, ClientId client_id)
   context_->results.add_report(number, Chunks{make_bytes(std::string(report))}, client_id);
 }
 
+void FileSystem::close_unclaimed_groups(uint64_t client_key) {
+  context_->service.close_unclaimed_groups(client_key);
+}
+
 uint32_t FileSystem::get_lineage_id() const { return context_->lineage_id; }
 
 std::map<std::string, pid_t> FileSystem::list_temporary_groups() const {

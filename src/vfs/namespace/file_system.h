@@ -56,6 +56,8 @@ class FileSystem {
                  const OpenCaller& caller = {});
   // Returns the file that an earlier front end of the lineage has opened.
   Result<OpenFilePointer> restore_file(std::string_view path, int flags, const SavedFile& saved);
+  // See GroupService.
+  void close_unclaimed_groups(uint64_t client_key);
   // Adds the report of a write whose client got no response to `results/`.
   void add_unknown_report(std::string_view report, ClientId client_id);
   // Calls OpenFile::finish after the last close of `file` has returned. Until that has ended, the operations

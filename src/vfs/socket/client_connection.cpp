@@ -227,9 +227,13 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::He
   // Invariant: a client never returns to a front end of an earlier term, whose writes could overtake the
   // client's earlier ones.
   const bool is_superseded = is_same_lineage && request.term > context_.session.get_term();
-  if ((is_mount_ || is_same_lineage) && !is_superseded)
+  if ((is_mount_ || is_same_lineage) && !is_superseded) {
+    pending_restore_count_ = request.restore_count;
+    if (pending_restore_count_ == 0 && client_key_ != 0)
+      context_.file_system.close_unclaimed_groups(client_key_);
     return send_reply(call,
                       protocol::HelloRequest::Reply{lineage_id, context_.session.get_term(), is_remote_});
+  }
   stream_.ignore_requests();
   send_status(call,
               make_error(ENOTCONN, "{}",
@@ -279,11 +283,14 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::Op
   caller.client_id = request.client_id;
   caller.lookup_duration += call.get_wait_duration();
   add_file(request.new_file, request.path, flags);
-  const auto reply = [this, call, flags, is_writable, id = request.new_file](const OpenFilePointer& file) {
+  const auto reply = [this, call, flags, is_writable, id = request.new_file,
+                      client_key = client_key_ != 0 ? request.client_key : 0](const OpenFilePointer& file) {
     const auto found = files_.find(id);
     if (found == files_.end())
       return send_status(call, make_error(ECANCELED, "the client has closed the file"));
     found->second.file = file;
+    if (const ScopedGroup* group = file->find_group())
+      group->get_service().set_client_key(group->get_handle(), client_key);
     // For such a file, this has no effect on the nodes, and saves the mount a round trip.
     if (is_mount_ && (!is_writable || file->has_repeatable_writes()))
       file->apply_open_flags({flags}, [](const Status& /*status*/) {});
@@ -301,6 +308,8 @@ void ClientConnection::handle_request(const ClientCall& /*call*/, const protocol
     group->get_service().allow_restore(group->get_handle());
   add_file(request.new_file, request.path, request.flags).file = context_.file_system.restore_file(
       request.path, request.flags, {request.client_id, request.checkpoint, request.state, request.has_read});
+  if (pending_restore_count_ > 0 && --pending_restore_count_ == 0 && client_key_ != 0)
+    context_.file_system.close_unclaimed_groups(client_key_);
 }
 
 void ClientConnection::handle_request(const ClientCall& /*call*/, const protocol::DiscardRequest& request) {

@@ -112,6 +112,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   const bool is_remote_ = client_pid_ == ::getpid();  // See ClientServer::connect_remote_client.
   bool is_mount_ = false;
   uint64_t client_key_ = 0;
+  uint64_t pending_restore_count_ = 0;
   client_protocol::CallId hello_call_ = 0;  // Orders the connections of one client.
   FrameStream stream_;
   PayloadArena arena_;

@@ -73,6 +73,8 @@ class FakeGroupService final : public GroupService {
   std::string save_group(GroupHandle) override { return "group"; }
   Result<GroupHandle> restore_group(std::string_view, const GroupOptions&) override { return add_handle(); }
   void allow_restore(GroupHandle) override {}
+  void set_client_key(GroupHandle, uint64_t) override {}
+  void close_unclaimed_groups(uint64_t) override {}
 
   std::shared_ptr<MemoryBudget> budget = std::make_shared<MemoryBudget>("the test", kBudgetBytes);
   std::set<GroupHandle> open_handles;
