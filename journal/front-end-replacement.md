@@ -16,7 +16,9 @@ The epoch that fenced front ends already keeps the order: a node drops a lost wr
 My first version had no record of handles. The successor told the nodes to keep every older group for an hour, since an
 idle library client restores its files only at its next call. The simulator's rule that closed groups are released showed
 the flaw before it ran: opens share groups, so a successor could not release even those that were restored and closed. With one
-record a handle, only the groups of a client that dies before its next call wait for the hour.
+record a handle, only the groups of a client that dies before its next call wait for the hour. So did a handle whose open response or close
+was lost with the front end: 6 to 66 after a run of the history checker. The record now has the client's key, and a successor closes
+the client's other handles after the last restore that its first request announces. A guest has no key, so its handles still wait.
 
 A `NodeId` in a checkpoint is only valid with the same roster. The journal therefore has the roster's ID and size, and a
 successor with a smaller or other roster starts a new lineage. A successor with a lost roster does not start at all: in a first

@@ -30,6 +30,21 @@ Dropping `tgfsd` by hand would remove the last two, but it is a released interfa
 Wrong guess: with its full identity in the table, `down` also killed a paused node that the user had removed. That node now gets only an exit
 message, as before.
 
+## What holds of "one record and one idempotent loop"
+
+| part | state |
+| --- | --- |
+| One record | Holds for what the commands decide. The front end's own files, such as the roster and the address, remain beside it. |
+| No code for earlier releases | Holds: `check_same_release` refuses their sessions. |
+| `down` is idempotent | Holds. The five ways are the ordered steps of `SessionShutdown::run`, and a further call continues from the record. |
+| One loop | Does not hold. A call makes one pass, and the user repeats it. |
+| Fewer ways to end a daemon | Does not hold. |
+| `up` converges | Does not hold. It shares the code of `down` only to end a previous session or its own failed launch. |
+
+A second reading found no shorter form as a loop that observes, acts and repeats, so none was built. No observation is common to the
+ways: a daemon on another host can only be observed by the login or the exit message that also ends it. A second pass would only repeat the timeouts of
+unreachable hosts. Most of `session_stop.cpp` decides which stopped processes are confirmed, and a loop needs that too.
+
 ## Next
 
 `up` is not yet a loop toward the plan: it refuses a running session, and after a recovery it starts node servers only if none is left. With the

@@ -56,3 +56,17 @@ Not built: the front end could write its replies to `/dev/fuse` itself. That has
 end would keep a dead mount's connection open, and a result would not outlast a crash.
 
 The two further hops cost a read of 59 KB 0.3 ms (0.86-0.98 against 1.16-1.29), and one of 351 KB at 1,024 nodes 1.0-1.5 ms of 29.
+
+## Lookups before the `timeout`
+
+The kernel sends one component at a time. Where the layout does not imply a directory, as for `groups/NAME` or in a view or an export,
+a lookup before the selector had the default timeout: 5 s without a front end.
+
+| option | outcome |
+| --- | --- |
+| Answer every slow lookup as a directory. | Rejected on paper. At the last component, the kernel then fails `mkdir` with `EEXIST` and a write with `EISDIR`, without a further request. |
+| Repeat the last answer for the path. | Rejected on paper. It has the same errors after another client's `rmdir`, and no answer for a new path. |
+| **After 10 ms, read the caller's path from its system call. If it continues to a `timeout`, answer as a directory.** | `SlowLookups`. No walk ends there, the kernel keeps no entry, and the selector's lookup decides. |
+
+This needs permission to trace the caller, which Yama's scope 1 denies. Only `views/NAME`, always a directory, is predicted without it.
+The kernel also serializes the first lookups in one directory, so one without a `timeout` can delay another.

@@ -67,9 +67,20 @@ A crash of the standby, or a break of its link, used to close its clients' files
 
 A writable exported file is not taken over, because its old object could continue a commit beside the new one.
 
-Left: a forwarded connection should carry its client's process session, for `results/last`. And a primary that is started again without its journal,
-before the standby has taken over, begins a new lineage, whose first heartbeat makes the nodes release all groups. It would have to wait for
-the standby's subscription before it contacts a daemon.
+Left: a forwarded connection should carry its client's process session, for `results/last`.
+
+## A primary that restarts before the takeover
+
+Its journal died with the supervisor. It began a new lineage, whose first heartbeat made the nodes release all groups.
+
+| option | outcome |
+| --- | --- |
+| The standby takes over when it sees an empty journal. | Rejected on paper: the nodes have released the groups by then. |
+| The host starts as a standby, and becomes the primary if none answers. | Rejected on paper: a second change of role before `up` has its answer. |
+| **It contacts no daemon for 1.5 s, and answers a standby that has state with a `Handover`.** | The roster records that the session has had a standby, so no other session waits. |
+
+With two nodes, `tgfs up` right after the kill took 0.08 s, and 1.53 s if the standby was dead too. 1,500 seeds with 2,097 takeovers pass.
+A standby that is unreachable for those 1.5 s still loses its state.
 
 ## What the tests found
 
