@@ -45,3 +45,8 @@ One client read continuously while machines were cut off for 12 s, on 06ac1127. 
 **The targets of H + 1.2 s and H + 250 ms are missed here,** although they hold at 16,000 nodes. The times include the unknown delay with which the cut reached all machines.
 Each node needs its own evidence, and each relay has at most 128 links for that, so we infer that the time grows with the number of lost nodes. Results were complete
 again 1.3 to 3.1 s after the end of a cut, and every node was back below its own relay.
+
+## The final figures
+
+The first cluster ran code that has changed since, with too few launches. A second one answers the same questions for 28f953b0, in turn with 0.4.0 and the floor, and
+one more: do the targets for packet loss and lost hosts hold at 16,000 nodes when the network is real?
