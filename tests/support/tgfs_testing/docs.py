@@ -5,7 +5,6 @@ import os
 import re
 import signal
 import subprocess
-import tempfile
 from pathlib import Path
 
 from tgfs_testing.locations import BUILD_DIRECTORY, SOURCE_DIRECTORY
@@ -40,7 +39,9 @@ def run_docs_page(
     (session.directory / "build").symlink_to(BUILD_DIRECTORY)
     for name in ("bench", "docs", "examples", "include", "python"):
         (session.directory / name).symlink_to(SOURCE_DIRECTORY / name)
-    with tempfile.TemporaryFile("w+") as output_file:
+    # Background jobs share the file's offset, and can still write after the script has ended.
+    output_path = session.directory / "page_output.txt"
+    with output_path.open("a") as output_file:
         shell = subprocess.Popen(
             [
                 "timeout",
@@ -59,8 +60,7 @@ def run_docs_page(
         exit_status = shell.wait()
         with contextlib.suppress(ProcessLookupError):
             os.killpg(shell.pid, signal.SIGTERM)
-        output_file.seek(0)
-        output = output_file.read()
+    output = output_path.read_text()
     if exit_status != 0:
         raise CommandError(f"the commands of {page} exited with status {exit_status}:\n{output[-4000:]}")
     return output
