@@ -66,7 +66,7 @@ a lookup before the selector had the default timeout: 5 s without a front end.
 | --- | --- |
 | Answer every slow lookup as a directory. | Rejected on paper. At the last component, the kernel then fails `mkdir` with `EEXIST` and a write with `EISDIR`, without a further request. |
 | Repeat the last answer for the path. | Rejected on paper. It has the same errors after another client's `rmdir`, and no answer for a new path. |
-| **After 10 ms, read the caller's path from its system call. If it continues to a `timeout`, answer as a directory.** | `SlowLookups`. No walk ends there, the kernel keeps no entry, and the selector's lookup decides. |
+| After 10 ms, read the caller's path from its system call. If it continues to a `timeout`, answer as a directory. | [Built](alternatives/lookups-by-the-callers-path.patch) in f692ab60, and it worked. Removed, because tgfs must not read a caller's memory or system call: the result depended on permission to trace it. |
+| **Predict `views/NAME`, which is always a directory.** | It covers only views of jobs. |
 
-This needs permission to trace the caller, which Yama's scope 1 denies. Only `views/NAME`, always a directory, is predicted without it.
-The kernel also serializes the first lookups in one directory, so one without a `timeout` can delay another.
+The others remain a known issue. The kernel also serializes the first lookups in one directory, so one without a `timeout` can delay another.

@@ -34,22 +34,13 @@ void look_up_entry(fuse_req_t request, const InodePointer& parent, const char* n
     return reply_entry(request, parent, path, {{kReadOnlyFileAttributes}});
   const auto reply = make_callback<PathStatus>(request, OnInterrupt::kFail,
                                                std::bind_front(reply_entry, request, parent, path));
-  const pid_t thread = fuse_req_ctx(request)->pid;
-  const auto record_and_reply = [&state, reply, path, thread,
+  const auto record_and_reply = [reply, path, weak_state = state.weak_from_this(),
+                                 thread = fuse_req_ctx(request)->pid,
                                  start = Clock::now()](const Result<PathStatus>& status) {
-    state.walk_timer.add_lookup(thread, path, start);
+    if (const auto live_state = weak_state.lock()) live_state->walk_timer.add_lookup(thread, path, start);
     reply(status);
   };
-  // The kernel does not keep this directory, and no walk ends at it.
-  const uint64_t id = state.slow_lookups.add_lookup(
-      thread, name, [record_and_reply] { record_and_reply(PathStatus{{kDirectoryAttributes}}); });
-  state.file_system.look_up_path(
-      get_lookup_path(path),
-      [record_and_reply, id, weak_state = state.weak_from_this()](const Result<PathStatus>& status) {
-        if (const auto live_state = weak_state.lock();
-            live_state && live_state->slow_lookups.remove_lookup(id))
-          record_and_reply(status);
-      });
+  state.file_system.look_up_path(get_lookup_path(path), record_and_reply);
 }
 
 void forget_inode(fuse_req_t request, fuse_ino_t id, uint64_t lookup_count) {

@@ -5,7 +5,6 @@
 #include "vfs/fuse/interrupt_monitor.h"
 #include "vfs/fuse/read_replies.h"
 #include "vfs/fuse/remote_namespace.h"
-#include "vfs/fuse/slow_lookups.h"
 #include "vfs/fuse/thread_sources.h"
 #include "vfs/fuse/walk_timer.h"
 
@@ -41,8 +40,7 @@ struct MountState : std::enable_shared_from_this<MountState> {
         inodes(file_system.get_budget()),
         interrupts(loop),
         read_replies(loop),
-        sources(loop),
-        slow_lookups(loop) {}
+        sources(loop) {}
 
   RemoteNamespace file_system;
   fuse_session* session = nullptr;
@@ -52,7 +50,6 @@ struct MountState : std::enable_shared_from_this<MountState> {
   InterruptMonitor interrupts;
   ReadReplies read_replies;
   ThreadSources sources;
-  SlowLookups slow_lookups;
   // The reads that await the state of their guard page. See cache_guard.h.
   absl::flat_hash_map<fuse_req_t, std::function<void(bool)>> guard_checks;
   WalkTimer walk_timer;
