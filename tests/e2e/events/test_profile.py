@@ -1,7 +1,7 @@
 """`tgfs profile` and the file `profile`.
 
-The CPU time of a rank varies with the host's load, and so would a verdict on it. Those verdicts are tested on
-recorded shares, in tests/unit/filter/profile_test.cpp.
+The CPU time of a rank varies with the host's load, and so would a verdict on it. Verdicts on a finite
+imbalance are tested on recorded shares, in tests/unit/filter/profile_test.cpp.
 """
 
 import contextlib
@@ -59,6 +59,16 @@ def wait_for_shares(session, are_expected):
         return wait_until(read_expected_profiles, "the expected shares")
 
 
+def wait_for_straggler(session):
+    """Return the first report that names a rank. On shared cores, a profile can lack the evidence."""
+
+    def read_report_with_straggler():
+        report = session.run_json("profile", "--duration=4s", "--format=json", "--timeout=60s")
+        return report["result"]["stragglers"]["members"] and report
+
+    return wait_until(read_report_with_straggler, "a straggler", timeout_s=120)
+
+
 @pytest.mark.parametrize("implementation", ["openmpi", "mpich"])
 @run_in_pid_namespace
 def test_straggler_is_named_with_its_host_and_function(session, tmp_path, implementation):
@@ -94,7 +104,10 @@ def test_only_the_straggler_has_work(session, tmp_path, implementation, mode, wa
 
     with run_job(session, tmp_path, implementation, "endless_step", mode):
         profiles = wait_for_shares(session, are_expected)
+        report = wait_for_straggler(session)
     assert [frames in profile for profile in profiles] == [False, True, False]
+    assert report["result"]["stragglers"]["members"] == "1"
+    assert f"The extra time is in {frames.split(';')[2]}." in report["summary"]
 
 
 @pytest.mark.parametrize("mode", ["slow_loader", "slow_thread_loader"])
