@@ -71,10 +71,10 @@ directory. The original record is gone, so this cannot be shown to be its cause.
 
 ## Where the manual promises less
 
-| than | today |
+| Earlier promise | 0.5.0 |
 | --- | --- |
-| The brief: a partial result by the deadline | While the front end is away, a call fails with `ETIMEDOUT` 250 ms after it. Under overload, an open can fail with `EBUSY`. Finding 4. |
-| The brief: order at each member | Across a restart of a node server, only with the same user and PID namespaces. |
+| The requirements: a partial result by the deadline | While the front end is away, a call fails with `ETIMEDOUT` 250 ms after it. Under overload, an open can fail with `EBUSY`. Finding 4. |
+| The requirements: order at each member | Across a restart of a node server, only with the same user and PID namespaces. |
 | 0.3.0: a hung node server costs the first operation at most 3 s. | 4/5 of the `timeout`, at most 10 s. In return, a busy node is no longer given up. |
 | 0.3.0: eight cases in which a healthy member is absent | Eleven |
 | 0.3.0: an open of one rank asks every node. | It asks the rank's node, and awaits a shared check for second claims, which Intel MPI, Flux and PALS skip. |

@@ -67,7 +67,7 @@ time to 7, and the workers' page reads by about half. The rest is flat: opens 16
 | The rest, in which no function of tgfs exceeds 1.2 ms | 53 |
 
 **Roofline,** estimated from that profile. A sleeping thread needs two opens, three reads and a copy of its stack, about 17 us, or 13 ms for all. The Python
-frames lie in about 8,000 ranges of 1 us each, the processes' own files take 7 ms, and reading the symbols 3. That is 30 ms of CPU time, a quarter of today's. The target allows
+frames lie in about 8,000 ranges of 1 us each, the processes' own files take 7 ms, and reading the symbols 3. That is 30 ms of CPU time, a quarter of the current cost. The target allows
 57 ms on three cores. So no physical limit excludes it, but no single item gains the missing 22%.
 On 32 cores py-spy takes [64-81 ms](read-targets.md#the-training-job), so there the two reads would have to spread even those 30 ms over five cores.
 

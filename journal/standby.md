@@ -24,7 +24,7 @@ A client names its last term when it connects, so it never returns to an older f
 
 No promise needs the old front end to stop. It reaches only nodes that have not seen the successor, and labels the others absent.
 
-I first believed that the order between *different* clients of the two needs a lease of a majority of the nodes, without which a front end
+The first guess was that the order between *different* clients of the two needs a lease of a majority of the nodes, without which a front end
 refuses every call, which promise 5 forbids. But the promise is about one member, and only one history breaks it: the successor's write returns as
 `unknown` while it is in transit, the old front end's later write takes effect, and then the first one arrives with the higher term.
 
