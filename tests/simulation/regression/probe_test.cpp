@@ -18,7 +18,7 @@ TEST_F(ProbeTest, LateNodeIsAwaitedForMostOfTheTimeout) {
 
 TEST_F(ProbeTest, ShortSilenceDelaysTheNextBypassForAWhile) {
   Group& group = open_group();
-  const auto is_bypassed_within = [&](Duration silence) {
+  const auto is_bypassed_within = [&](Duration silence, Duration gap = 1s) {
     const uint64_t earlier_count = get_counter("front_end_hedges");
     network_.block_route(kFrontEndHost, kUpperRelay);
     const Operation& read = recorder_.read_group(group);
@@ -26,11 +26,12 @@ TEST_F(ProbeTest, ShortSilenceDelaysTheNextBypassForAWhile) {
     const bool is_bypassed = get_counter("front_end_hedges") > earlier_count;
     network_.unblock_route(kFrontEndHost, kUpperRelay);
     EXPECT_EQ(get_outcomes(read), "ok=0-15");
-    scheduler_.run_for(2s);  // The simulated link's silence ends with its next heartbeat.
+    scheduler_.run_for(gap);
     return is_bypassed;
   };
   EXPECT_TRUE(is_bypassed_within(90ms));
-  for (int count = 1; count < 20; ++count) EXPECT_FALSE(is_bypassed_within(90ms)) << count;
+  // A simulated link's silence ends only with its next message, so the later gaps include a heartbeat.
+  for (int count = 1; count < 20; ++count) EXPECT_FALSE(is_bypassed_within(90ms, /*gap=*/2s)) << count;
   for (int count = 0; count < 200; ++count) wait_for_result(recorder_.read_group(group));
   EXPECT_TRUE(is_bypassed_within(90ms));
 }
