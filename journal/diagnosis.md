@@ -68,3 +68,12 @@ host `progress` said `state_changed: false` in nearly all of about 150 reads, wh
 
 No tolerance separates the two. An integer with the rate of milliseconds or microseconds is therefore a counter, unless its value is the current time. It
 is never the second counter that proves work, so an elapsed time beside a count of retries is still no progress. Every read but the first two now says `true`.
+
+## Brief commands on a saturated host
+
+A rank that ran `system("echo >> results")` in a loop was `stalled` in 10 of 10 runs beside 6 or 10 busy processes a core. Its commands got less than the 10% of a CPU
+that exited children need, and none lived for two samples.
+
+The kernel keeps no run-queue delay of a reaped child. Scaling by the parent's delay would also magnify a monitor's commands, and a lower threshold would
+accept `until test -f x; do sleep 0.1; done`. Such a loop differs in that something sleeps. So the commands also count if the main thread runs alone, waits only for
+children and keeps reaping them, and no round has found a descendant that sleeps without a child. With that rule, 22 of 22 runs under the same load were `progressing`.

@@ -44,7 +44,7 @@ std::map<uint64_t, CallType> make_call_table() {
   add_row(Shape::kSleep, {CALL(clock_nanosleep)}, TimeoutUnit::kTimespec, 2);
   add_row(Shape::kSignal, {CALL(rt_sigsuspend)});
   add_row(Shape::kSignal, {CALL(rt_sigtimedwait)}, TimeoutUnit::kTimespec, 2);
-  add_row(Shape::kChild, {CALL(wait4), CALL(waitid), CALL(clone)});
+  add_row(Shape::kChild, {CALL(wait4), CALL(waitid), CALL(clone), CALL(clone3)});
   add_row(Shape::kCondition, {CALL(semop)});
   add_row(Shape::kCondition, {CALL(semtimedop)}, TimeoutUnit::kTimespec, 3);
   add_row(Shape::kFileLock, {CALL(flock), CALL(fcntl)});

@@ -30,6 +30,7 @@ constexpr uint32_t kMinWordChangeCount = 3;
 constexpr size_t kMaxFileCount = 64;  // Whose offsets are read.
 // Short-lived threads and children compute if they use this part of one CPU. A monitor's commands use less.
 constexpr int kMinExitedCpuPercent = 10;
+constexpr uint32_t kMinReapingRoundCount = 2;
 // A process that runs kernels through CUDA or HIP has one of them open.
 constexpr std::array kDeviceFiles{"/dev/nvidia-uvm", "/dev/kfd"};
 
@@ -61,6 +62,22 @@ std::optional<Duration> sum_thread_cpu_times(const Process& process) {
     sum += counters.cpu_time;
   }
   return sum;
+}
+
+// Whether one of `pids`, the content of a `children` file, or a descendant sleeps without having a child.
+bool contains_idle_process(std::string_view pids) {
+  return std::ranges::any_of(split_fields(pids, ' '), [](std::string_view field) {
+    const auto process = Process::open(parse_unsigned<pid_t>(field).value_or(0));
+    if (!process) return process.error().code != ESRCH;
+    const auto is_sleeping = [&] {
+      const auto stat = (*process)->read_stat();
+      return stat && stat->state != 'R' && stat->state != 'D' && !stat->is_exiting;
+    };
+    if (!is_sleeping()) return false;
+    const std::string children = (*process)->read_thread_file((*process)->get_pid(), "children").value_or("");
+    // The process may have reaped its child since the first read of its state.
+    return children.empty() ? is_sleeping() : contains_idle_process(children);
+  });
 }
 
 // Runtimes handle SIGXCPU in every process, so the handler alone shows no timer.
@@ -139,8 +156,10 @@ void ProcessObserver::count_exited_work(const Process& process) {
   if (!stat || clock_getcpuclockid(process.get_pid(), &clock) != 0 || clock_gettime(clock, &time) != 0)
     return;
   const auto max_live_time = sum_thread_cpu_times(process);
-  first_child_fault_count_ = std::min(first_child_fault_count_, stat->child_page_fault_count);
-  has_reaped_child_ = stat->child_page_fault_count > first_child_fault_count_;
+  if (std::exchange(child_fault_count_, stat->child_page_fault_count) < stat->child_page_fault_count)
+    ++reaping_round_count_;
+  const auto children = process.read_thread_file(process.get_pid(), "children");
+  has_idle_descendant_ = has_idle_descendant_ || !children || contains_idle_process(*children);
   const uint64_t written_count =
       parse_leading_number(find_field(process.read_file("io").value_or(""), "wchar").value_or(""));
   first_written_byte_count_ = std::min(first_written_byte_count_, written_count);
@@ -303,7 +322,7 @@ evidence::Evidence ProcessObserver::describe_process() const {
   }
   std::ranges::sort(evidence.threads, {}, &evidence::Thread::index);
   awaited_indexes.insert(evidence.threads.front().index);
-  bool has_hidden_thread = has_new_thread_ || (exited_cpu_time_ > Duration() && !has_reaped_child_);
+  bool has_hidden_thread = has_new_thread_ || (exited_cpu_time_ > Duration() && reaping_round_count_ == 0);
   std::erase_if(evidence.threads, [&](const evidence::Thread& thread) {
     const bool is_working = (thread.is_busy && thread.activity != Activity::kRepeats) ||
                             thread.moved_data == Volume::kBulk || thread.wait.kind == WaitKind::kFile;
@@ -322,17 +341,22 @@ evidence::Evidence ProcessObserver::describe_process() const {
       !(has_timer_ && evidence.threads.front().wait.kind == WaitKind::kStopped))
     evidence.threads.front().hidden_waker = HiddenWaker::kDevice;
 
-  if (has_reaped_child_ || has_new_thread_ || exited_cpu_time_ > Duration()) {
+  const ObservedThread& main_thread = threads_.at(main_thread_id_);
+  if (reaping_round_count_ > 0 || has_new_thread_ || exited_cpu_time_ > Duration()) {
     // The times of children are known in ticks of 10 ms.
     const Duration min_time =
         std::max<Duration>(duration_ * kMinExitedCpuPercent / 100, std::chrono::milliseconds(50));
     const bool has_written =
         classify_volume(written_byte_count_ / kBackgroundByteWeight, duration_) == Volume::kBulk;
-    evidence.unlisted_work = exited_cpu_time_ >= min_time || has_written ? Volume::kBulk : Volume::kLittle;
+    // Only the load of the host limits the CPU time of consecutive commands that never sleep.
+    const bool runs_commands = reaping_round_count_ >= std::max(kMinReapingRoundCount, round_count_ / 4) &&
+                               !has_idle_descendant_ && main_thread.tracker.awaits_only_children() &&
+                               is_alone(main_thread);
+    evidence.unlisted_work =
+        exited_cpu_time_ >= min_time || has_written || runs_commands ? Volume::kBulk : Volume::kLittle;
   }
 
   // Another thread's messages are no evidence about the main thread.
-  const ObservedThread& main_thread = threads_.at(main_thread_id_);
   if (pages_ && pages_->has_shared_change && main_thread.tracker.has_run())
     evidence.traffic =
         pages_->shared_round_count > 1 && is_alone(main_thread) ? Volume::kBulk : Volume::kLittle;

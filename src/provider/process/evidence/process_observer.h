@@ -63,10 +63,11 @@ class ProcessObserver {
   // The kernel keeps the CPU time of exited threads and of reaped children in the process's totals.
   Duration first_exited_cpu_time_ = Duration::max();  // An upper bound.
   Duration exited_cpu_time_{};                        // A lower bound of its growth.
-  uint64_t first_child_fault_count_ = UINT64_MAX;
+  uint64_t child_fault_count_ = UINT64_MAX;           // Of the last round.
+  uint32_t reaping_round_count_ = 0;                  // In which it has grown.
   uint64_t first_written_byte_count_ = UINT64_MAX;
-  uint64_t written_byte_count_ = 0;  // Since then, also by reaped children.
-  bool has_reaped_child_ = false;
+  uint64_t written_byte_count_ = 0;   // Since then, also by reaped children.
+  bool has_idle_descendant_ = false;  // In any round.
   bool has_new_thread_ = false;
   bool has_timer_ = false;
   bool has_interpreter_ = false;

@@ -299,6 +299,7 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
   running_count_ += is_running ? 1 : 0;
   computing_count_ += is_computing && !(reads_clock && has_polled()) ? 1 : 0;
   stopped_count_ += sample.wait.kind == WaitKind::kStopped ? 1 : 0;
+  child_wait_count_ += sample.wait.kind == WaitKind::kChild ? 1 : 0;
   gil_count_ += sample.wait.kind == WaitKind::kGil || is_waking ? 1 : 0;
   is_mpi_service_ = is_mpi_service_thread(sample);
   if (call) {

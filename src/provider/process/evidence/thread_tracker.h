@@ -84,6 +84,11 @@ class ThreadTracker {
   bool has_run() const { return running_count_ > 0 || counters_.wake_count > first_counters_.wake_count; }
   bool has_polled() const { return !poll_frame_.empty(); }
   bool is_in_call() const { return blocking_call_count_ == sample_count_; }
+  // Whether it mostly waits, and only for child processes.
+  bool awaits_only_children() const {
+    return child_wait_count_ > 0 && child_wait_count_ + running_count_ == sample_count_ && !is_busy() &&
+           blocking_call_count_ == 0 && !has_polled();
+  }
   bool is_interpreting() const { return is_interpreting_; }
   bool is_library_thread() const { return shown_thread_.is_library_thread; }
   // Whether an MPI library has started it for its own purposes.
@@ -122,6 +127,7 @@ class ThreadTracker {
   uint64_t sample_count_ = 0;
   uint64_t running_count_ = 0;
   uint64_t stopped_count_ = 0;
+  uint64_t child_wait_count_ = 0;
   uint64_t gil_count_ = 0;
   uint64_t computing_count_ = 0;  // Running outside any wait.
   uint64_t blocking_call_count_ = 0;

@@ -32,5 +32,38 @@ TEST_P(EvidenceFilesTest, ContinuationDoesNotOverlapWithALaterRead) {
 
 INSTANTIATE_TEST_SUITE_P(BothFiles, EvidenceFilesTest, testing::Values("progress", "evidence"));
 
+class CommandLoopTest : public ProviderTest {
+ protected:
+  // Returns `evidence` after four rounds, before each of which `target` has reaped a child.
+  std::string read_evidence(const Target& target) {
+    const EntryPointer file = open_path(target.get_path("evidence")).value();
+    const auto read_fault_count = [&] {
+      return parse_process_stat(target.read_proc_file("stat")).value().child_page_fault_count;
+    };
+    std::string content;
+    for (int round = 0; round < 4; ++round) {
+      const uint64_t fault_count = read_fault_count();
+      EXPECT_TRUE(wait_until(kTestTimeout, [&] { return read_fault_count() > fault_count; }));
+      std::this_thread::sleep_for(std::chrono::milliseconds(150));  // Past the start of the next command.
+      AnswerCache answers;
+      QueryContext queries(answers);
+      content = file->read_with_queries({}, Blocking::kAllowed, queries).value().view;
+    }
+    return content;
+  }
+};
+
+TEST_F(CommandLoopTest, StarvedCommandsAreBulkWork) {
+  const std::string shell = fmt::format("exec taskset -c {} sh -c", sched_getcpu());
+  const Target competitor(shell + " 'echo $$; yes >/dev/null & yes >/dev/null'");
+  const Target target(shell + " 'echo $$; exec nice -n 19 sh -c \"while :; do env true; done\"'");
+  EXPECT_THAT(read_evidence(target), testing::HasSubstr("unlisted_work: bulk"));
+}
+
+TEST_F(CommandLoopTest, SleepingCommandsAreLittleWork) {
+  const Target target("echo $$; while :; do (sleep 1; :); done");
+  EXPECT_THAT(read_evidence(target), testing::HasSubstr("unlisted_work: little"));
+}
+
 }  // namespace
 }  // namespace tgfs::process
