@@ -166,7 +166,7 @@ The programs are model-labelled, and were written with knowledge of the rule. Tw
 wall time of spinning, and extra time in the kernel, on cores with two or three runnable threads each.
 
 Limits, by reading: a loader that waits in `epoll_wait` or on a futex with a timeout seems idle, and so does a new process for each batch. Equal ones can still be named. Beside a helper that always
-sleeps, a wait for a slow pipe from outside the rank is missed. A blind program showed a miss of this kind: its helper holds a mutex while it sleeps.
+sleeps, a wait for a slow pipe from outside the rank is missed.
 
 ## The cost for LAMMPS
 
@@ -194,3 +194,26 @@ The daemons' CPU time in 5 s with 2 ranks, in three runs with the final code on 
   during a profile, a series of hits and the wait for a crash. Killing the node server released all held ranks. These trials had no relay.
 - In Chromium, a click zooms the flame graph, a click on the background restores the same pixels, and the heading wraps.
 - Under heavy load, the function of the extra time was `_start`, because the other ranks' CPU waits lie outside it. Their times are now scaled to the straggler's outermost frame.
+
+## The second blind test
+
+At 85be9790, 20 model-labelled programs of 4 ranks, written without knowledge of the rules, gave **8 of 10 stragglers and 0 of 10 balanced jobs accused**. The changes below were made after that score.
+
+**A helper that is never idle.** One rank's helper slept 27 ms with a mutex and 3 ms without, and the others' 0.05 ms and 3 ms. All had 100% of helper work, like equal loaders.
+Equal helpers complete the same steps, so all of their statistics are equal, whatever their phases. A node now also reads the length of each sampled sleep, and sums log2(1 + length in ms).
+A difference of 15% in either direction, which must be significant and half as large as the wait, makes the wait count. A lower sum means that the helper computes or writes instead.
+Sleeps of 1 s or more are left out, because the search finds a heartbeat in only some ranks. Equal loaders differed by at most 7% from the median, in three profiles.
+
+| option that was not built | reason |
+| --- | --- |
+| Count each wait for a mutex as work | Equal helpers that hold a mutex have phases too, and a lock of Python looks like a queue. |
+| Compare the helpers' stacks | It would also separate equally long sleeps with and without the lock, which are still missed. But it needs a capture of each helper in each sample. |
+
+**Two ranks on one core.** They were `cpu_waiters`, but the summary began with "No rank". The first guess was to name all `cpu_waiters` whose waits differ by 15 points. That named ranks of two recorded balanced jobs:
+another job took one rank's core for seven periods, and 6 ranks shared 4 cores unevenly. Now the CPU wait must be 15 points above the median in every period, and four times the median.
+**Both conditions were chosen on these recordings.** Another process that takes a rank's core for a whole profile still gets that rank named, with the right cause.
+
+The summary's shares exclude waits for a CPU, and the table's do not: 70% against 32% in one job. The summary now says so.
+
+In one rerun, which is not blind, the 20 programs gave 10 of 10 and 0 of 10. Of four new variants of the mutex program, both balanced ones named nobody, and a helper that computes with the mutex was named.
+A helper that sleeps 60 ms with the mutex and 100 ms without, against 100 ms in the others, was **missed**: the weights of such sleeps differ too little.

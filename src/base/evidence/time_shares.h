@@ -16,17 +16,18 @@ enum class TimeUse : uint8_t {
   kCommunication,  // A call that waits for other ranks.
   kCpuWait,        // The thread is runnable, and has no CPU.
   kHiddenWork,     // The part of kSleep and kCommunication that may be work: see CallTree::compute_shares.
-  kHelperWait,  // The part of kWork in which the thread is idle, while another thread or a descendant works.
-  kHelperWork,  // The sum of the CPU time, sleep and I/O of those helpers.
+  kHelperWait,   // The part of kWork in which the thread is idle, while another thread or a descendant works.
+  kHelperWork,   // The sum of the CPU time, sleep and I/O of those helpers.
+  kHelperSleep,  // Their sleep, weighted by its length: see HelperObservation::weighted_sleep_time.
 };
-inline constexpr size_t kTimeUseCount = 7;
+inline constexpr size_t kTimeUseCount = 8;
 
 // A profile is split into this many periods of equal length, whose differences give the error of their mean.
 inline constexpr size_t kPeriodCount = 8;
 inline constexpr uint16_t kWholePermille = 1000;
 
 constexpr uint16_t get_max_permille(TimeUse use) {
-  return use == TimeUse::kHelperWork ? 64 * kWholePermille : kWholePermille;
+  return use == TimeUse::kHelperWork || use == TimeUse::kHelperSleep ? 64 * kWholePermille : kWholePermille;
 }
 
 // By period and then by TimeUse, in permille of the period. The rest was not sampled.

@@ -100,16 +100,16 @@ class ProfileRenderer {
   }
 
   void render_json() {
-    const auto [stragglers, counts_sleep_as_wait, cpu_waiters, tested_count, has_equal_helpers] =
-        state_.stragglers.find_stragglers();
+    const auto [stragglers, counts_sleep_as_wait, cpu_waiters, tested_count, has_equal_helpers,
+                awaits_cpu_waiters] = state_.stragglers.find_stragglers();
     output_.append_formatted(
         R"({{"stragglers": {{"members": "{}", "wait_share": {}, "median_wait_share": {}, "counts_sleep": {}, )"
         R"("tested_count": {}, "has_equal_helpers": {}}}, )"
-        R"("cpu_waiters": {{"members": "{}", "share": {}, "median_share": {}}}, )"
+        R"("cpu_waiters": {{"members": "{}", "share": {}, "median_share": {}, "are_awaited": {}}}, )"
         R"("sum_us": {}, "sample_count": {}, "frames": [)",
         format_members(stragglers.members), stragglers.share, stragglers.median_share, counts_sleep_as_wait,
         tested_count, has_equal_helpers, format_members(cpu_waiters.members), cpu_waiters.share,
-        cpu_waiters.median_share, get_root().sum, state_.sample_count);
+        cpu_waiters.median_share, awaits_cpu_waiters, get_root().sum, state_.sample_count);
     size_t count = 0;
     visit_frames([&](const FrameNode& node, size_t depth) {
       output_.start_json_element(count++);

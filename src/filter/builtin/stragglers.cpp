@@ -16,6 +16,9 @@ constexpr double kErrorProbability = 0.01;
 constexpr double kMinWaitDifference = 50;  // Permille.
 constexpr double kMinWorkRatio = 1.15;
 constexpr double kMinCpuWaitRatio = 2;
+// In permille, of both the CPU wait and the other waits. Other processes of a host cause smaller differences.
+constexpr double kMinAwaitedCpuWaiterDifference = 150;
+constexpr double kMinAwaitedCpuWaitRatio = 4;
 // A change of the host's load is correlated too, and must not hide a straggler with twice the work.
 constexpr double kMaxCorrelation = 0.5;
 
@@ -133,7 +136,8 @@ class StragglerEvidence::Comparison {
 StragglerEvidence::Series StragglerEvidence::get_series(const evidence::TimeShares& shares, Metric metric) {
   Series series{};
   for (size_t index = 0; index < kPeriodCount; ++index) {
-    const auto [work, sleep, communication, cpu_wait, hidden_work, helper_wait, helper_work] = shares[index];
+    const auto [work, sleep, communication, cpu_wait, hidden_work, helper_wait, helper_work, helper_sleep] =
+        shares[index];
     const uint32_t own_time = std::max(work + sleep + communication, 1);
     series[index] =
         std::array<uint32_t, kMetricCount>{work,
@@ -142,7 +146,8 @@ StragglerEvidence::Series StragglerEvidence::get_series(const evidence::TimeShar
                                            (uint32_t{communication} + sleep) * kWholePermille / own_time,
                                            cpu_wait,
                                            helper_wait,
-                                           helper_work}[metric];
+                                           helper_work,
+                                           helper_sleep}[metric];
   }
   return series;
 }
@@ -235,16 +240,24 @@ std::vector<const StragglerEvidence::Candidate*> StragglerEvidence::find_outlier
 
 // A wait for a helper that works ahead, such as a data loader, does not measure its work. If all loaders are
 // equally slow, the member whose loader started last has all of that wait, in every period. So the helpers
-// themselves must have more work.
+// themselves must differ: equal ones complete the same steps, and so have the same work and the same sleeps.
 bool StragglerEvidence::remove_helper_waiters(std::vector<const Candidate*>& outliers, Metric cause) const {
   const Comparison causes(*this, cause, 1);
   const Comparison waits(*this, kHelperWait, 1);
-  const Comparison helpers(*this, kHelperWork, 1);
   const double probability = kErrorProbability / 2 / static_cast<double>(outliers.size());
+  const auto has_difference = [&](const Candidate& candidate, Metric metric, int sign, double min_excess) {
+    const Comparison helpers(*this, metric, sign);
+    return helpers.get_lasting_excess(candidate) >=
+               std::max(helpers.get_median() * (kMinWorkRatio - 1), min_excess) &&
+           helpers.is_significant(candidate, probability);
+  };
   return std::erase_if(outliers, [&](const Candidate* candidate) {
-           return waits.get_excess(*candidate) >= causes.get_excess(*candidate) / 2 &&
-                  (helpers.get_lasting_excess(*candidate) < helpers.get_median() * (kMinWorkRatio - 1) ||
-                   !helpers.is_significant(*candidate, probability));
+           const double wait = waits.get_excess(*candidate);
+           // A helper that sleeps between its tasks is never idle, so only its sleeps show longer tasks.
+           return wait >= causes.get_excess(*candidate) / 2 &&
+                  !has_difference(*candidate, kHelperWork, 1, 0) &&
+                  !has_difference(*candidate, kHelperSleep, 1, wait / 2) &&
+                  !has_difference(*candidate, kHelperSleep, -1, wait / 2);
          }) > 0;
 }
 
@@ -293,7 +306,19 @@ StragglerVerdict StragglerEvidence::find_stragglers() const {
     verdict.stragglers.share =
         std::min(verdict.stragglers.share, communication.get_mean(candidate) / kWholePermille);
   }
-  verdict.cpu_waiters = describe_outliers(find_outliers(kCpuWait, kCommunicationOrSleep), kCpuWait, 1);
+  std::vector<const Candidate*> cpu_waiters = find_outliers(kCpuWait, kCommunicationOrSleep);
+  verdict.cpu_waiters = describe_outliers(cpu_waiters, kCpuWait, 1);
+  const Comparison cpu_waits(*this, kCpuWait, 1);
+  const Comparison waits(*this, kCommunicationOrSleep, -1);
+  std::erase_if(cpu_waiters, [&](const Candidate* candidate) {
+    // A binding lasts for all periods, and leaves the others their CPUs. A scheduler's choice does neither.
+    const double min_cpu_wait = std::ranges::min(get_series(candidate->shares, kCpuWait));
+    return cpu_waits.get_mean(*candidate) < cpu_waits.get_median() * kMinAwaitedCpuWaitRatio ||
+           std::min(min_cpu_wait - cpu_waits.get_median(), waits.get_lasting_excess(*candidate)) <
+               kMinAwaitedCpuWaiterDifference;
+  });
+  verdict.awaits_cpu_waiters = !cpu_waiters.empty();
+  if (verdict.awaits_cpu_waiters) verdict.cpu_waiters = describe_outliers(cpu_waiters, kCpuWait, 1);
   return verdict;
 }
 

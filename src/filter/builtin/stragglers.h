@@ -22,7 +22,8 @@ struct StragglerVerdict {
   bool counts_sleep_as_wait = false;
   Outliers cpu_waiters;  // They wait less, but only for lack of a CPU. With the shares of that.
   uint64_t tested_count = 0;
-  bool has_equal_helpers = false;  // Some members wait less only because they await their helpers.
+  bool has_equal_helpers = false;   // Some members wait less only because they await their helpers.
+  bool awaits_cpu_waiters = false;  // The others' waits for `cpu_waiters` exceed what a host's noise causes.
 };
 
 // Exact, so the order of merges changes no verdict. Its size does not grow with the number of members.
@@ -47,6 +48,7 @@ class StragglerEvidence {
     kCpuWait,
     kHelperWait,
     kHelperWork,
+    kHelperSleep,
     kMetricCount
   };
   using Series = std::array<uint32_t, evidence::kPeriodCount>;

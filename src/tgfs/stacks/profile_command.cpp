@@ -84,6 +84,13 @@ std::string summarize_profile(const Json& profile, uint64_t rank_count) {
   const std::string min_wait = get_percent(stragglers.at("wait_share"));
   const std::string median_wait = get_percent(stragglers.at("median_wait_share"));
   if (stragglers.at("tested_count") < 2) return "No rank is named: that needs the samples of at least two.";
+  if (cpu_waiters.value("are_awaited", false)) {
+    return fmt::format(
+        "The others wait for {}: up to {} of the time is a wait for a CPU there, and {} in the median rank. "
+        "The cause is a lack of CPUs, so check the CPU binding and the host's load.",
+        describe_ranks(cpu_waiters), get_percent(cpu_waiters.at("share")),
+        get_percent(cpu_waiters.at("median_share")));
+  }
   if (stragglers.value("has_equal_helpers", false)) {
     return "No rank stands out: some wait longer for their own threads or child processes, such as data "
            "loaders, but those have no more work than the other ranks'.";
@@ -99,12 +106,13 @@ std::string summarize_profile(const Json& profile, uint64_t rank_count) {
   if (stragglers.value("members", "").empty()) {
     return fmt::format(
         "No rank stands out beyond the variation over time: the median rank spends {} of its time in "
-        "communication, and none less than {}.",
+        "communication, and none less than {}. These shares exclude waits for a CPU and unsampled time.",
         median_wait, min_wait);
   }
   const std::string frame = find_excess_frame(profile, rank_count, stragglers.at("members"));
   return fmt::format(
-      "The others wait for {}: {} of the time is communication{} there, and {} in the median rank.{}",
+      "The others wait for {}: {} of the time is communication{} there, and {} in the median rank, excluding "
+      "waits for a CPU.{}",
       describe_ranks(stragglers), min_wait, stragglers.at("counts_sleep") ? " or sleep" : "", median_wait,
       frame.empty() ? "" : fmt::format(" The extra time is in {}.", frame));
 }

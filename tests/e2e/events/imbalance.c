@@ -70,10 +70,29 @@ __attribute__((noinline)) void await_batch(void) {
   if (read(batches[0], &byte, 1) != 1 || write(requests[1], &byte, 1) != 1) abort();
 }
 
+static pthread_mutex_t table_mutex = PTHREAD_MUTEX_INITIALIZER;
+
+// It is never idle. In a mode without `slow`, all ranks hold the mutex equally long.
+static void* flush_table(void* argument) {
+  for (;; usleep(4000)) {
+    pthread_mutex_lock(&table_mutex);
+    if (rank == 1 || mode[0] != 's') strstr(mode, "computing") ? compute(6) : (void)usleep(60000);
+    pthread_mutex_unlock(&table_mutex);
+  }
+  return argument;
+}
+
+__attribute__((noinline)) void update_table(void) {
+  compute(1);
+  pthread_mutex_lock(&table_mutex);
+  pthread_mutex_unlock(&table_mutex);
+}
+
 static void run_step(int step) {
   const int is_slow = rank == 1;
   static double drift;
   if (strstr(mode, "loader")) return await_batch();
+  if (strstr(mode, "mutex")) return update_table();
   if (is_mode("drifting")) return compute(2 * exp(drift = 0.98 * drift + 0.25 * (drand48() - 0.5)));
   if (is_mode("rotating_slowly")) return compute(time(NULL) / 4 % rank_count == rank ? 4 : 1);
   if (is_mode("random_sleep")) return compute(1), (void)usleep(10000 / sqrt(1 - drand48()));
@@ -121,6 +140,7 @@ int main(int argument_count, char** arguments) {
   srand48(getpid());
   if (strstr(mode, "loader")) start_loader();
   pthread_t thread;
+  if (strstr(mode, "mutex")) pthread_create(&thread, NULL, flush_table, NULL);
   if (!strstr(mode, "worker")) run_steps(NULL);
   pthread_create(&thread, NULL, run_steps, NULL);
   pthread_join(thread, NULL);

@@ -20,7 +20,16 @@ from tgfs_testing import wait_until
 from tgfs_testing.mpi import run_mpi_job
 from tgfs_testing.processes import run_in_pid_namespace, run_target
 
-TIME_USES = ["work", "sleep", "communication", "cpu_wait", "hidden_work", "helper_wait", "helper_work"]
+TIME_USES = [
+    "work",
+    "sleep",
+    "communication",
+    "cpu_wait",
+    "hidden_work",
+    "helper_wait",
+    "helper_work",
+    "helper_sleep",
+]
 SVG = "{http://www.w3.org/2000/svg}"
 
 
@@ -121,6 +130,18 @@ def test_work_of_a_loader_is_measured(session, tmp_path, mode):
         return is_waiting and helper_times[1] > 2 * max(helper_times[::2]) and min(helper_times) > 500
 
     with run_job(session, tmp_path, "mpich", "imbalance", mode):
+        wait_for_shares(session, are_expected)
+
+
+@run_in_pid_namespace
+def test_length_of_a_helpers_sleeps_is_measured(session, tmp_path):
+    """Sleeps of 60 ms in rank 1 have a weight of 5.9, and those of 4 ms in the others one of 2.3."""
+
+    def are_expected(sums):
+        sleep_times = [totals["helper_sleep"] for totals in sums]
+        return sleep_times[1] > 1.5 * max(sleep_times[::2]) and min(sleep_times) > 0
+
+    with run_job(session, tmp_path, "mpich", "imbalance", "slow_mutex"):
         wait_for_shares(session, are_expected)
 
 

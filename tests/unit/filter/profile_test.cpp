@@ -18,15 +18,17 @@ struct Use {
   int hidden_work = 0;
   int helper_wait = 0;
   int helper_work = 0;
+  int helper_sleep = 0;
 };
 
 // `get_use` takes the index of a period.
 std::string make_profile(const std::function<Use(size_t)>& get_use) {
   evidence::TimeShares shares{};
   for (size_t index = 0; index < shares.size(); ++index) {
-    const auto [work, sleep, communication, cpu_wait, hidden_work, helper_wait, helper_work] = get_use(index);
+    const auto [work, sleep, communication, cpu_wait, hidden_work, helper_wait, helper_work, helper_sleep] =
+        get_use(index);
     std::ranges::transform(
-        std::array{work, sleep, communication, cpu_wait, hidden_work, helper_wait, helper_work},
+        std::array{work, sleep, communication, cpu_wait, hidden_work, helper_wait, helper_work, helper_sleep},
         shares[index].begin(), [](int percent) { return static_cast<uint16_t>(10 * percent); });
   }
   return fmt::format("{}main;PMPI_Barrier;poll {}\nmain;solve {}\n", evidence::format_time_shares(shares),
@@ -67,7 +69,7 @@ std::vector<std::string> sample_profiles(size_t member_count, double wait_share,
 TEST(Profile, HasEachFramesSumAndExtremes) {
   EXPECT_EQ(
       render_members("profile", {"a;b 3\na 1\n", "a;b 5\na;c 2\n"}),
-      R"({"stragglers": {"members": "", "wait_share": 0, "median_wait_share": 0, "counts_sleep": false, "tested_count": 0, "has_equal_helpers": false}, "cpu_waiters": {"members": "", "share": 0, "median_share": 0}, "sum_us": 11, "sample_count": 0, "frames": [
+      R"({"stragglers": {"members": "", "wait_share": 0, "median_wait_share": 0, "counts_sleep": false, "tested_count": 0, "has_equal_helpers": false}, "cpu_waiters": {"members": "", "share": 0, "median_share": 0, "are_awaited": false}, "sum_us": 11, "sample_count": 0, "frames": [
     {"frame": "a", "depth": 0, "count": 2, "sum_us": 11, "own_us": 1, "min_us": 4, "min_member": "0", "max_us": 7, "max_member": "1"},
     {"frame": "b", "depth": 1, "count": 2, "sum_us": 8, "own_us": 8, "min_us": 3, "min_member": "0", "max_us": 5, "max_member": "1"},
     {"frame": "c", "depth": 1, "count": 1, "sum_us": 2, "own_us": 2, "min_us": 0, "min_member": "", "max_us": 2, "max_member": "1"}]})");
@@ -124,6 +126,37 @@ TEST(Profile, WaitForAHelperCountsOnlyIfThatHasMoreWork) {
             "1");
 }
 
+TEST(Profile, WaitForAHelperThatIsNeverIdleCountsIfItsSleepsDiffer) {
+  const Use other{.work = 40, .communication = 60, .helper_work = 100, .helper_sleep = 400};
+  for (const auto& [helper_sleep, expected] :
+       {std::pair(650, "1"), {40, "1"}, {400, ""}, {440, ""}, {360, ""}}) {
+    const Use blocked{.work = 100, .helper_wait = 60, .helper_work = 100, .helper_sleep = helper_sleep};
+    EXPECT_EQ(find_stragglers_by_use({other, blocked, other}), expected) << helper_sleep;
+  }
+  // The difference is too small to explain the wait.
+  const Use early{.work = 40, .communication = 60, .helper_work = 100, .helper_sleep = 5};
+  const Use late{.work = 100, .helper_wait = 60, .helper_work = 100, .helper_sleep = 15};
+  EXPECT_EQ(find_stragglers_by_use({early, late, early}), "");
+}
+
+TEST(Profile, CpuWaitersAreAwaitedOnlyIfTheOthersWaitMuchLonger) {
+  const auto find_awaited_members = [](const Use& first_use, const Use& second_use) -> std::string {
+    const std::string first = make_profile([&](size_t /*period*/) { return first_use; });
+    const std::string second = make_profile([&](size_t /*period*/) { return second_use; });
+    const auto waiters =
+        nlohmann::json::parse(render_members("profile", {first, first, second, second})).at("cpu_waiters");
+    return waiters.at("are_awaited").get<bool>() ? waiters.at("members").get<std::string>() : "";
+  };
+  const Use starved{.work = 49, .communication = 1, .cpu_wait = 50};
+  EXPECT_EQ(find_awaited_members(make_use(51), starved), "2-3");
+  EXPECT_EQ(find_awaited_members(starved, starved), "");
+  EXPECT_EQ(
+      find_awaited_members({.work = 30, .communication = 40, .cpu_wait = 30}, {.work = 30, .cpu_wait = 70}),
+      "");
+  EXPECT_EQ(find_awaited_members(make_use(2), starved), "");
+  EXPECT_EQ(find_awaited_members(make_use(20), {.work = 80, .communication = 10, .cpu_wait = 10}), "");
+}
+
 TEST(Profile, TemporaryLoadAmongManyMembersGivesNoStraggler) {
   std::mt19937 random(43);
   std::vector<std::string> profiles = sample_profiles(1000, 0.7, random);
@@ -155,8 +188,10 @@ TEST(Profile, RecordedJobsHaveTheirStragglers) {
     }
   }
   ASSERT_FALSE(jobs.empty());
-  for (const auto& [name, profiles] : jobs)
+  for (const auto& [name, profiles] : jobs) {
     EXPECT_EQ(find_stragglers(profiles), name.starts_with("slow") ? "1" : "") << name;
+    EXPECT_THAT(render_members("profile", profiles), testing::HasSubstr(R"("are_awaited": false)")) << name;
+  }
 }
 
 TEST(Profile, OnePauseAndARotatingLoadGiveNoStraggler) {

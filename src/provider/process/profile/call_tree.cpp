@@ -25,8 +25,9 @@ Duration get_total_time(const IntervalTimes& times) {
 }
 
 IntervalTimes add_times(const IntervalTimes& first, const IntervalTimes& second) {
-  return {first.running + second.running, first.blocked + second.blocked, first.cpu_wait + second.cpu_wait,
-          first.unsampled + second.unsampled, first.helper_work + second.helper_work};
+  return {first.running + second.running,         first.blocked + second.blocked,
+          first.cpu_wait + second.cpu_wait,       first.unsampled + second.unsampled,
+          first.helper_work + second.helper_work, first.helper_sleep + second.helper_sleep};
 }
 
 }  // namespace
@@ -90,7 +91,8 @@ CallTree::Period CallTree::summarize_period(size_t begin_slot, size_t end_slot) 
   const IntervalTimes times =
       std::accumulate(slots_.begin() + begin_slot, slots_.begin() + end_slot, IntervalTimes(), add_times);
   Period period{.cpu_wait_time = std::max(to_seconds(times.cpu_wait), 0.0),
-                .helper_work_time = to_seconds(times.helper_work)};
+                .helper_work_time = to_seconds(times.helper_work),
+                .helper_sleep_time = to_seconds(times.helper_sleep)};
   for (size_t state = 0; state < kThreadStateCount; ++state) {
     std::vector<double>& weights = period.node_times[state];
     weights.resize(nodes_.size());
@@ -125,7 +127,8 @@ evidence::TimeShares::value_type CallTree::compute_shares(const Period& period,
                                                           std::span<const evidence::TimeUse> uses) const {
   using enum evidence::TimeUse;
   std::map<evidence::TimeUse, double> totals{{kCpuWait, period.cpu_wait_time},
-                                             {kHelperWork, period.helper_work_time}};
+                                             {kHelperWork, period.helper_work_time},
+                                             {kHelperSleep, period.helper_sleep_time}};
   for (size_t node = 1; node < nodes_.size(); ++node) {
     if (uses[node] == kHelperWait)
       totals[kHelperWait] += period.node_times[static_cast<size_t>(ThreadState::kAwaitingHelper)][node];

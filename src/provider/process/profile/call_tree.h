@@ -29,7 +29,8 @@ struct IntervalTimes {
   Duration blocked{};
   Duration cpu_wait{};
   Duration unsampled{};
-  Duration helper_work{};  // Of other threads and processes, so it is no part of the interval.
+  Duration helper_work{};   // Of other threads and processes, so it is no part of the interval.
+  Duration helper_sleep{};  // Likewise, and weighted.
 };
 
 // The samples of each state share that state's time, in each period of evidence::TimeShares.
@@ -60,6 +61,7 @@ class CallTree {
         node_times;  // By ThreadState. Of each node's own stack.
     double cpu_wait_time = 0;
     double helper_work_time = 0;
+    double helper_sleep_time = 0;
     double total_time = 0;  // Includes the time without a sample.
   };
   // The parent, and the function's file and address, or else its text.

@@ -5,6 +5,8 @@
 #include <sys/xattr.h>
 
 #include <algorithm>
+#include <cmath>
+#include <ctime>
 
 #include "provider/process/capture/thread_state.h"
 
@@ -39,8 +41,39 @@ bool polls_tcp_socket(const Process& process, uint64_t address, uint64_t descrip
          is_tcp_socket(process, entry.fd);
 }
 
-Activity read_activity(const Process& process, pid_t thread_id) {
-  const BlockedContext context = read_blocked_context(process, thread_id).value_or(BlockedContext());
+// Returns the requested length of the sleep in `context`, the remaining time if it has a deadline, or else 0.
+double read_sleep_seconds(const Process& process, const BlockedContext& context) {
+  const auto get_argument = [&](size_t index) {
+    return context.registers[arch::kArgumentRegisters[index]].value_or(0);
+  };
+  uint64_t address = 0;
+  timespec start_time{};
+  switch (context.system_call.value_or(UINT64_MAX)) {
+    case SYS_nanosleep:
+      address = get_argument(0);
+      break;
+    case SYS_clock_nanosleep:
+      address = get_argument(2);
+      if ((get_argument(1) & TIMER_ABSTIME) != 0)
+        clock_gettime(static_cast<clockid_t>(get_argument(0)), &start_time);
+      break;
+    case SYS_pselect6:
+      address = get_argument(4);
+      break;
+    default:
+      return 0;
+  }
+  const FileDescriptor memory = process.open_file("mem").value_or(FileDescriptor());
+  timespec end_time{};
+  if (pread(memory.get(), &end_time, sizeof end_time, static_cast<off_t>(address)) != sizeof end_time)
+    return 0;
+  const auto convert_to_seconds = [](const timespec& time) {
+    return static_cast<double>(time.tv_sec) + 1e-9 * static_cast<double>(time.tv_nsec);
+  };
+  return std::max(convert_to_seconds(end_time) - convert_to_seconds(start_time), 0.0);
+}
+
+Activity read_activity(const Process& process, pid_t thread_id, const BlockedContext& context) {
   const uint64_t first_argument = context.registers[arch::kArgumentRegisters[0]].value_or(0);
   switch (context.system_call.value_or(UINT64_MAX)) {
     case SYS_futex:
@@ -106,7 +139,10 @@ void HelperObserver::find_helpers(const ProcessPointer& process) {
 HelperObservation HelperObserver::observe_helpers(const ProcessPointer& process, pid_t thread_id,
                                                   bool is_running, Duration time, std::minstd_rand& random) {
   HelperObservation observation;
-  const bool is_idle = !is_running && read_activity(*process, thread_id) == Activity::kIdle;
+  const bool is_idle =
+      !is_running &&
+      read_activity(*process, thread_id,
+                    read_blocked_context(*process, thread_id).value_or(BlockedContext())) == Activity::kIdle;
   auto threads = threads_;
   if (creates_threads_) {
     for (const pid_t id : process->list_threads().value_or(std::vector<pid_t>())) {
@@ -119,10 +155,17 @@ HelperObservation HelperObserver::observe_helpers(const ProcessPointer& process,
     if (index >= sampled_count && (!is_idle || observation.is_awaited)) break;
     const auto& [helper, helper_thread_id] = threads[index];
     if (helper_thread_id == thread_id) continue;
-    const Activity activity = read_activity(*helper, helper_thread_id);
+    const BlockedContext context = read_blocked_context(*helper, helper_thread_id).value_or(BlockedContext());
+    const Activity activity = read_activity(*helper, helper_thread_id, context);
     observation.is_awaited |= is_idle && activity != Activity::kIdle;
-    if (index < sampled_count && activity == Activity::kSleepOrIo)
-      observation.work_time += time * std::ssize(threads) / static_cast<int64_t>(sampled_count);
+    if (index >= sampled_count || activity != Activity::kSleepOrIo) continue;
+    const Duration sample_time = time * std::ssize(threads) / static_cast<int64_t>(sampled_count);
+    observation.work_time += sample_time;
+    // A longer sleep is a heartbeat's, which a search may find in only some ranks.
+    if (const double seconds = read_sleep_seconds(*helper, context); seconds < 1) {
+      observation.weighted_sleep_time +=
+          std::chrono::duration_cast<Duration>(sample_time * std::log2(1 + 1000 * seconds));
+    }
   }
   for (auto& [pid, observed] : processes_) {
     const std::optional<Duration> previous_time = std::exchange(observed.cpu_time, read_cpu_time(pid));

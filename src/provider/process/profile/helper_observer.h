@@ -11,6 +11,9 @@ struct HelperObservation {
   // Since the previous observation: the CPU time of the rank and its descendants, and an estimate of the time
   // in which helpers slept or waited for I/O.
   Duration work_time{};
+  // The time in sleeps below 1 s, multiplied by log2(1 + the sleep's length in ms). It distinguishes helpers
+  // that are never idle, but sleep for different lengths or work instead.
+  Duration weighted_sleep_time{};
   bool is_awaited = false;  // The sampled thread is idle, while a helper is not.
 };
 

@@ -115,7 +115,8 @@ class Sampler {
                                      ? IntervalTimes{.running = change.running,
                                                      .blocked = blocked_time,
                                                      .cpu_wait = change.cpu_wait,
-                                                     .helper_work = helpers.work_time - change.running}
+                                                     .helper_work = helpers.work_time - change.running,
+                                                     .helper_sleep = helpers.weighted_sleep_time}
                                      : IntervalTimes{.unsampled = time});
   }
 
