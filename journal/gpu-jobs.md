@@ -65,8 +65,8 @@ after an exit. So only node 0 uses the variables, and the others are read from P
 | 2,000 | 128,000 | 2.01 s | 3.49, 3.45, 3.49 s |
 | 16,384, on 32 idle cores | 131,072 | 2.03 s | 3.17, 3.09, 3.13 s |
 
-A simulated rank's evidence has only its main thread, so these times omit the sampling of 72 threads a rank. 32,768 nodes did not start, because
-`kernel.pid_max` was 32,768.
+A simulated rank's evidence has only its main thread, so these times omit the sampling of 72 threads a rank. 32,768 nodes ran
+[on many machines](largest-jobs.md#the-final-figures).
 
 ## On a GPU
 

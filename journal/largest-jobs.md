@@ -50,3 +50,37 @@ again 1.3 to 3.1 s after the end of a cut, and every node was back below its own
 
 The first cluster ran code that has changed since, with too few launches. A second one answers the same questions for 28f953b0, in turn with 0.4.0 and the floor, and
 one more: do the targets for packet loss and lost hosts hold at 16,000 nodes when the network is real?
+
+This cluster was slower than the first: its floor at 160,000 nodes took 191-205 ms. Every answer of the next table was checked. Cells are p50 / worst of each launch, in ms.
+
+| open plus read | 28f953b0 | 0.4.0 | floor |
+| --- | --- | --- | --- |
+| 16,000 nodes, 15 reads | 78 / 139, 100 / 149, 77 / 94 | 99 / 255, 91 / 152, 90 / 122 | 41 / 98 |
+| The training job, 32,768 hosts, 100 reads | 164 / 333, 189 / 383, 106 / 284 | Can't run | 68 / 138, 56 / 101, 61 / 106 |
+| 160,000 nodes, 15 reads | 1,240 / 1,571, 1,263 / 1,888, a failed launch | 868 / 1,276, a partial `step`, 940 / 1,170 | 205 / 368, 191 / 388 |
+| Its first read | 3,933, 2,666 | 2,246, 1,535 | |
+
+**The training job misses twice its floor,** with 2.4, 3.4 and 1.7 times; the first cluster gave 2.3 and 2.5 on bfa5512c. The front end used 16-20 ms of CPU time a read, and peaked at 66-75 MiB,
+far below its limit of 512. The rest is [the daemons' cost](hot-path.md#the-training-job), with 128 of them on each core.
+
+**160,000 nodes miss 1.5 floors, with 6, and are 1.4 times as slow as 0.4.0 here.** The front end bypassed 4 and 19 relays and discarded 419 and 640 replies, against at most 1 and 21.
+So we infer that a starved machine, whose tunnel runs on its own cores, looks like a silent host, and that the bypasses add to its load. On the first cluster, reads of 06ac1127 took
+200-600 ms, and those of 0.4.0 312. The front end's profile there is flat: rendering the ranks takes 18% of its 88 ms, and nothing else exceeds 8%.
+
+**One launch failed.** `tgfs status --wait` ended because the front end had not answered for 22 s. Its log was not saved, so the cause is unknown.
+
+| one lagging rank of 131,072, in s | first cluster, 06ac1127 | second |
+| --- | --- | --- |
+| Launch | 5.7, 4.1, 3.5 | 5.5, 10.7, 5.1, 3.2 |
+| The first `tgfs diagnose`, which named the right host | 3.9, 3.5, 3.3 | 3.7, 4.5, 3.7, 3.5 |
+
+Six of seven meet 10 s. In the other, all joins took 5 s, and then one machine stopped acknowledging packets. Simulated evidence has only each rank's main thread.
+
+| 16,000 nodes, one session | reads | p50 | p99 |
+| --- | --- | --- | --- |
+| No fault | 236 | 104 | 221 |
+| 1% packet loss between machines | 230 | 138 | 372 |
+| 5% | 122 | 235 | 853 |
+
+Those are 1.7 and 3.9 times H, within the targets, and every result was complete. The read during the loss of three machines took 1,532 ms, against a target of 1,421. It named exactly their
+nodes, and the next 37 took 92 (p50). These reads were checked only for their status and absent nodes.

@@ -87,3 +87,15 @@ functions. `bench/run compare-cpu` ran four clusters of 300 nodes for each, twic
 | With | 352 | 45.3, 44.0 | 29.1, 28.1 |
 
 We expected several us from the denser code. It gains nothing, and would double the time of a build, so it is not used. A stale order was not a cause either: a fresh one gained 0.2 us.
+
+## Against the first version
+
+c328a07 and 28f953b0 took turns on an idle 32-core AMD EPYC VM: 16,000 nodes, 20 reads after a `step`, every answer checked. The host withheld 30 s of CPU time in the last two runs of 28f953b0.
+
+| p50 in ms | c328a07 | 28f953b0 |
+| --- | --- | --- |
+| Open plus read | 133, 124, 138 | 71, 81, 88 |
+| A read of an open descriptor | 70, 66, 72 | 67, 78, 85 |
+| The first open plus read | 242, 196, 238 | 94, 102, 105 |
+| `tgfs stacks` | 226, 247, 216 | 83, 90, 93 |
+| One rank; its worst read | 60, 66, 62; 66-77 | 2.3, 2.4, 2.2; 107-112 |
