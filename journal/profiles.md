@@ -217,3 +217,13 @@ The summary's shares exclude waits for a CPU, and the table's do not: 70% agains
 
 In one rerun, which is not blind, the 20 programs gave 10 of 10 and 0 of 10. Of four new variants of the mutex program, both balanced ones named nobody, and a helper that computes with the mutex was named.
 A helper that sleeps 60 ms with the mutex and 100 ms without, against 100 ms in the others, was **missed**: the weights of such sleeps differ too little.
+
+## A second blind test
+
+Another tester (a model) wrote 20 new programs, and ran each once on d4754f65, on four cores that other work disturbed. **8 of 10 stragglers were named, so the target of 9 is still missed,**
+and nobody in the 10 balanced ones. In both misses, a quarter of the time was a wait for a CPU, and the tree showed the cause on the right rank only.
+
+- Rank 0 writes a snapshot every 20 steps, and works 74% of the time against 38-54%. That did not exceed the variation over time.
+- A telemetry thread sleeps while it holds a mutex. The lengths of helpers' sleeps did not separate it, so that change fitted the first test's program more than its kind.
+
+One right rank got a wrong frame as its cause, because `gc.collect()` has no Python frame of its own.
