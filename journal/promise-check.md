@@ -48,6 +48,8 @@ The runs were on commits from bfa5512c to 56e91a17, on one machine that other wo
 
 Not checked: launchers, credentials and the rest of the security model, breakpoints, name changes and full disks, hung file systems, limits and
 budgets, rank identity, symbols, Python frames, variables, the diagnosis, the effects of a read on system calls, packages and upgrades.
+Nor were these [guarantees](../docs/guarantees.md#further-guarantees): slow links, two sessions on one process, a failed `tgfs up`, a replayed open of a closed group,
+equal results for different trees, the round trip of printed sets, escaping, and faulty plug-ins.
 
 ## Findings
 
@@ -57,17 +59,42 @@ No write was repeated, lost or reordered, and no member's data was wrong. One li
 | --- | --- | --- |
 | 1 | A crash of the standby's process cost its host's clients all open files, although the primary was healthy. | Fixed in 98ec7f6d, except for writable exported files |
 | 2 | At a takeover, the old front end closed the forwarded clients' groups on the nodes that it still reached. After a cut of 1 s, half of the healthy nodes were `ESTALE` for those descriptors. | The same fix. A repetition with each seed showed neither. |
-| 3 | A primary that is started again before the takeover has no journal, and the standby adopts that. All named groups and open files are lost. | A known issue |
-| 4 | On the mount, the lookups of `views/NAME`, a view's file and `groups/NAME` precede the selector with its `timeout`. Opens were up to 5 s late without a front end, and up to 0.9 s with a healthy one at 16,000 nodes. | A known issue |
-| 5 | A handle whose open or close is lost with its front end stays for an hour: 2 to 66 after a run. One also stayed after dropped remote connections alone. | Open; it costs only memory and descriptors. |
+| 3 | A primary that is started again before the takeover has no journal, and the standby adopts that. All named groups and open files are lost. | Fixed in 26f80546, except while the standby is unreachable, which is a known issue |
+| 4 | On the mount, the lookups of `views/NAME`, a view's file and `groups/NAME` precede the selector with its `timeout`. Opens were up to 5 s late without a front end, and up to 0.9 s with a healthy one at 16,000 nodes. | Fixed for `views/NAME`, and thus for views of jobs. 9dcc86a7 [removed the general fix](mount-process.md), so named groups and exports, also in a view, are a known issue. |
+| 5 | A handle whose open or close is lost with its front end stays for an hour: 2 to 66 after a run. One also stayed after dropped remote connections alone. | e5776e2c releases those of a client that reconnects. Others still stay, which costs only memory and descriptors. |
 | 6 | Groups that are made while the standby is cut off, or until its link has recovered (8), are lost in a takeover that follows before it has caught up. | By design, but the manual says "with the same state". |
 | 7 | At 16,000 nodes, a cut-off front end admitted a node 47 ms after the takeover. The successor learned of it 8.4 s later, at its next join. Until then, no result named the node, and a listing without its ranks was `complete`. A join waits at most 1 s for the standby. | A known issue. It breaks "a node is named from its admission on". |
-| 8 | After a cut of 5.2 s between primary and standby, the standby's clients timed out for another 9.3 s, probably in TCP's backoff. | Open |
+| 8 | After a cut of 5.2 s between primary and standby, the standby's clients timed out for another 9.3 s, probably in TCP's backoff. | A known issue |
 
 **The [false `ENOENT` of a view](one-path-for-membership.md#the-false-enoent-of-a-view) did not recur** in 3,701 opens of views on the mount at 16,000 nodes, or in 15,455 on
 smaller clusters. Three guesses were wrong: exhausted PIDs and a front end with an empty roster give `EHOSTUNREACH`, and evicting the mount's
 names during slow lookups had no effect, on 0.4.0 either. The only such errors, 275 in one run, came while the mount itself was being replaced, when its mount point is an empty
 directory. The original record is gone, so this cannot be shown to be its cause.
+
+## The final runs
+
+After the last fix, d4754f65 had one run of each kind, both at once, with new seeds and 1% packet loss throughout.
+
+| cluster | seed | load | calls | faults | takeovers | rules that held |
+| --- | --- | --- | --- | --- | --- | --- |
+| 96 real ranks on 16 nodes | 80432 | 100 s | 23,548 | 62 | 3 | 89 |
+| 16,000 simulated nodes, 512,000 ranks | 80431 | 130 s | 2,800 | 32 | 3 | 80 |
+
+There was no new finding, no wrong result, and no repeated, lost or reordered write. The largest daemon had 97 MiB.
+
+| finding | in the final runs |
+| --- | --- |
+| 3 | A primary was started again before the takeover three times, and no group or file was found lost. |
+| 4 | **Promise 5 still fails here.** Eight opens on the mount were late by 0.6 to 4.8 s: three of a named group, and five of a view of an export. |
+| 5 | 45 and 15 groups stayed, which is within the earlier range, so these runs show no gain from e5776e2c. The likely cause, not confirmed, is clients that exit before they call the successor. |
+| 6, 7 | Not seen, but not fixed either. |
+
+Another 386 calls were late by no more than a measured wait for a CPU, and 64 by less than 270 ms. At 16,000 nodes, 12 of 61 calls during an old fault and 4 of 82 during
+one new fault exceeded the checker's own latency limits, which no document promises. The earlier runs of that size had such calls too.
+
+Two other checks ran on the same commit. The installed tarball, wheel and Debian package each read a job of 256 nodes, diagnosed a hung MPI job, loaded 20 reports
+of three earlier releases and matched their output in 30 commands. Of the [32 healthy programs](known-bugs-audit.md#a-blind-test-of-the-verdicts), with and without perf events, none was
+`hung`, and 30 had a right verdict. A loop of `splice` was `stalled`, and a shell with `xargs` was an ambiguous rank; both are known issues.
 
 ## Where the manual promises less
 
