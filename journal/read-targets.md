@@ -5,7 +5,7 @@ repeated read of PyTorch ranks are met.** Results are in ms, from [the series be
 
 | target | result | profile and roofline | built designs |
 | --- | --- | --- | --- |
-| 16,000 nodes: 1.5 floors, and 2 at p99 | 66-85 and 69-91; the floor takes about 28 | [The kernel, OpenSSL and the digests alone take 1.5 floors](hot-path.md#profile-and-roofline) | [A prepared read](hot-path.md#second-design-a-prepared-read), [other record libraries](hot-path.md#third-design-another-library), [only datagrams](daemon-profile.md#each-change-by-itself), [a working set, a direct read and coalesced replies](working-set.md#designs), [profile-guided optimization](#profile-guided-optimization) |
+| 16,000 nodes: 1.5 floors, and 2 at p99 | [71-85 and 77-432](#against-040); the floor takes about 28 | [The kernel, OpenSSL and the digests alone take 1.5 floors](hot-path.md#profile-and-roofline) | [A prepared read](hot-path.md#second-design-a-prepared-read), [other record libraries](hot-path.md#third-design-another-library), [only datagrams](daemon-profile.md#each-change-by-itself), [a working set, a direct read and coalesced replies](working-set.md#designs), [profile-guided optimization](#profile-guided-optimization) |
 | 160,000 nodes: the same | [On many machines](largest-jobs.md) | The same daemons, and [the serial part](serial-part.md#timeline) | [Subtrees by machine](fan-out.md#one-subtree-for-each-machine), [a cached member table](membership-cache.md), [ten for the serial part](serial-part.md#designs) |
 | 4,096 nodes: twice the speed of tuned MRNet | 1.1-1.2 times | [Below](#mrnet) | Those of the first row, and [a fan-out of 64](hot-path.md#result) |
 | 1,024 nodes: ahead of MRNet | 1.1-1.2 times its time | [Below](#mrnet) | [Six for the serial part](serial-part.md#targets), [a private record layer](daemon-cost.md#records-outside-libssl) |
@@ -99,3 +99,16 @@ c328a07 and 28f953b0 took turns on an idle 32-core AMD EPYC VM: 16,000 nodes, 20
 | The first open plus read | 242, 196, 238 | 94, 102, 105 |
 | `tgfs stacks` | 226, 247, 216 | 83, 90, 93 |
 | One rank; its worst read | 60, 66, 62; 66-77 | 2.3, 2.4, 2.2; 107-112 |
+
+## Against 0.4.0
+
+The same method, with six launches each, for the last change of the product. The medians of the p50 are 73.9 and 77.1 ms, so the read is 4% slower, within the range of 0.4.0.
+The worst read of 432 ms is not explained. The host withheld 25 s of CPU time in the last run of d4754f65.
+
+| ms | 0.4.0 | d4754f65 |
+| --- | --- | --- |
+| Open plus read, p50 | 69, 78, 70, 80, 75, 73 | 76, 78, 76, 78, 71, 85 |
+| The worst of 20 | 75, 83, 75, 90, 78, 79 | 85, 85, **432**, 84, 77, 101 |
+| The first | 85-96 | 87-111 |
+| `tgfs stacks`, p50 | 81-91 | 80-94 |
+| One rank, p50; worst | 65-77; 70-85 | 1.7-2.4; 95-124 |
