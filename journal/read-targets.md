@@ -15,7 +15,7 @@ repeated read of PyTorch ranks are met.** Results are in ms, from [the series be
 | Without perf events: 2 floors | 3.3-3.9 floors | [Below](#spinning-ranks), and [the waits for a core](spare-tracers.md#stopped-threads) | [Spare tracers and a late resume](spare-tracers.md#stopped-threads), [a joint release](one-sampler.md#workers-without-perf-events) |
 | 8 PyTorch ranks: 10 times the speed of py-spy | **Met** by later reads: 12-16 times. The first: 1.5-1.9 times on 32 cores, and 8 on three | [A quarter of its CPU time is necessary](spare-tracers.md#the-first-read-of-a-training-job) | [Inherited mappings, a proof by counters, and hints by role](spare-tracers.md#the-first-read-of-a-training-job) |
 | The first read at 160,000 nodes: 1.5 later ones | [Missed](largest-jobs.md#the-first-read-at-160000-nodes) | There | There, and [two more](serial-part.md#the-first-read-and-the-diagnosis-at-160000-nodes) |
-| `stop` and `resume` of 512 ranks: 2.5 times `kill` | [Missed](spare-tracers.md#a-stop-of-512-ranks) | There: the reads of `status` alone exceed it | There: one scan for a write, and fewer opens |
+| `stop` and `resume` of 512 ranks: 2.5 times `kill` | [Missed](spare-tracers.md#a-stop-of-512-ranks): 9.9-11.0 times on an idle Xeon, on d4754f65 | There: the reads of `status` alone exceed it | There: one scan for a write, and fewer opens |
 
 The other slow operations have their own entries: [`find` and Python's sets](serial-part.md#labels-in-vectors-and-pythons-sets), [one rank by its job's path](pruning.md),
 and [large files](file-transfers.md).
