@@ -16,6 +16,9 @@ uint64_t make_remote_client_id(pid_t pid) {
   return (std::hash<std::string>()(get_clock_id()) | 1) << 32 | std::max(::getsid(pid), 0);
 }
 
+// More than the 524,288 ranges of a selector take.
+constexpr size_t kMaxSelectionCopyBytes = size_t{16} << 20;
+
 bool is_select_path(std::string_view path) {
   return path.substr(path.starts_with('/') ? 1 : 0).starts_with("groups/") && path.ends_with("/select");
 }
@@ -175,8 +178,11 @@ void RemoteFile::apply_change(ChangeRequest request, Completion<uint64_t> on_don
     if (write_refusal_) return on_done(tl::unexpected(*write_refusal_));
     has_changed_ = is_complete_ = true;
     has_deferred_work_ = is_select_file_ && request.data.find('\n') == std::string_view::npos;
-    if (is_select_file_) timeout_ = get_path_timeout(request.data);
+    if (is_select_file_ && selection_.size() < kMaxSelectionCopyBytes) selection_ += request.data;
   }
+  // A selection can span writes, and ends with a newline or the close.
+  if (!selection_.empty() && (!has_deferred_work_ || kind == ChangeKind::kFinish))
+    timeout_ = get_path_timeout(std::exchange(selection_, {}));
   struct Response {
     std::string report;
     bool is_unknown = false;

@@ -77,6 +77,7 @@ class RemoteFile : public std::enable_shared_from_this<RemoteFile> {
   const int flags_;
   const bool is_on_mount_;
   const bool is_select_file_;
+  std::string selection_;  // The unfinished line of a `select` file, which has its `timeout`.
   const FileId id_;
   Duration timeout_;
   Duration open_timeout_{};  // What remains of it after the response to the open.

@@ -123,6 +123,15 @@ TEST_F(RemoteFileTest, OnlyItsOwnReadUnblocksADescriptorAfterAPartialWrite) {
   EXPECT_EQ(receive_requests().size(), request_count + 1);
 }
 
+TEST_F(RemoteFileTest, SelectionThatSpansWritesHasItsTimeout) {
+  open_file("groups/hang/select");
+  start_write("jobs/sim/@1,2,");
+  send_bytes(encode_response(ChangeRequest::Reply{}));
+  start_write("3:timeout=60s\n");
+  receive_requests();
+  EXPECT_EQ(requests_.back().header.timeout, 60s);
+}
+
 TEST_F(RemoteFileTest, SingleFileDoesNotRepeatAWriteWithUnknownOutcome) {
   open_file("jobs/sim/0/ctl");
   start_write("signal USR1");
