@@ -46,7 +46,7 @@ def test_open_file_outlives_the_directory(cluster, group):
 def test_selection_may_span_writes(group):
     ranks = ",".join(map(str, range(500, 900_000, 2)))
     with raises_errno(errno.ENOENT):
-        (group / "select").write_text(f"nodes/other/proc/@{ranks}\n")
+        (group / "select").write_text(f"nodes/other/proc/@{ranks}:timeout=60s\n")
     (group / "select").write_text(f"jobs/sim/@{ranks}:timeout=60s\n")
     assert (group / "members").read_text() in ("500,502,504,506,508,510\n", "500-510/2\n")
 

@@ -59,7 +59,7 @@ def test_interrupted_read_leaves_no_thread_stopped(session, killed_role):
     session.start()
     with run_target(STACK_TARGET_PROGRAM, "recurse", 400000) as process:
         node = session.get_daemons("node")[0]
-        path = session.mount / get_process_list_path(session) / f"{process.pid}/stack"
+        path = session.mount / get_process_list_path(session) / f"@{process.pid}:timeout=60s/stack"
         with run_target(
             sys.executable, "-c", f"print(flush=True)\nwhile True: open('{path}').read()"
         ) as reader:
