@@ -14,6 +14,9 @@ bind_directory "$3/include/tgfs" include/tgfs
 shift 3
 mount --rbind "$private_directory" /tmp
 mount -t tmpfs tmpfs /dev/shm
+if [[ -v CASE_CONDA_PREFIX ]]; then mount --mkdir --bind "$CASE_CONDA_PREFIX" /tmp/.suite/conda; fi
+mount -t tmpfs tmpfs /var/tmp
+if [[ -v CASE_CONDA_PREFIX ]]; then mount --mkdir --bind /tmp/.suite/conda "$CASE_CONDA_PREFIX"; fi
 ip link set lo up
 hostname login
 echo '127.0.0.1 localhost login n1 n2 n3' > /tmp/.suite/hosts

@@ -61,10 +61,8 @@ def run_case(case: Case, *, is_control: bool = False) -> tuple[int, str]:
         for directory in (private_directory, private_directory / ".suite", private_directory / "case"):
             directory.mkdir()
             directory.chmod(0o755 if directory.name == ".suite" else 0o1777)
-        for name, content in (
-            ("common.sh", (CASE_DIRECTORY / "common.sh").read_bytes()),
-            ("case.sh", script),
-        ):
+        libraries = {path.name: path.read_bytes() for path in CASE_DIRECTORY.glob("*.sh")}
+        for name, content in {**libraries, "case.sh": script}.items():
             (private_directory / ".suite" / name).write_bytes(content)
             (private_directory / ".suite" / name).chmod(0o644)
         command = [

@@ -1,0 +1,23 @@
+#!/bin/bash
+# shellcheck disable=SC2015
+# `watch --crash --hold 2m` runs without a session, as in the example of watch.md, and so starts a temporary one. The
+# crashed rank must stay held for that time, for a debugger, or the option must be refused.
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+ulimit -c 0
+compile_c program -g << 'END'
+#include <stdlib.h>
+#include <unistd.h>
+int main(void) { while (access("may_crash", F_OK)) usleep(10000); abort(); }
+END
+start_job 1 ./program
+if ((trigger)); then unset TGFS_SESSION; else start_session; fi
+(status=0; tgfs watch --crash --hold 2m job || status=$?; echo "exit status of watch: $status") > watch.log 2>&1 &
+sleep 4
+if grep -q 'exit status of watch: [12]' watch.log; then exit 0; fi
+touch may_crash
+wait_until grep -q 'while it was held' watch.log
+sleep 5
+cat watch.log
+[[ -e /proc/${rank_pids[0]} ]] && has_states T "${rank_pids[0]}" || check_known_issue fail_case '5 s after the report, the rank has died'

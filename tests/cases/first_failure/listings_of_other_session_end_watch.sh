@@ -1,0 +1,44 @@
+#!/bin/bash
+# Queued calls of different login sessions take turns, and one client fails no operation of another. For 15 s, 800
+# threads of one login session list nodes/@all/proc. Listings and lookups carry no login session, so the one listing of
+# `tgfs watch`, in another session, waits behind all of them and gets EBUSY. The watch then exits for good, so the job
+# is unwatched after the load has ended. `tgfs ls jobs` of a third session is refused too. With trigger=0 the threads
+# read `status` of all ranks, which overloads the same queue.
+# exclusive: yes
+# expected_failure: race
+trigger=1
+. "$CASE_COMMON"
+ulimit -S -n 4096
+start_session --simulate 600
+(exit_status=0; setsid --wait tgfs watch sim --after 5s > watch.txt 2>&1 || exit_status=$?; echo "$exit_status" > watch_status) &
+sleep 2
+(sleep 6; for attempt in 1 2 3; do setsid --wait tgfs ls jobs || true; done) > listings.txt 2>&1 &
+listing_pid=$!
+run_command setsid --wait python3 - "$trigger" << 'END'
+import collections, errno, random, sys, threading, time, tgfs
+outcomes = collections.Counter()
+end_time = time.monotonic() + 15
+def run_calls():
+    session = tgfs.Session()
+    while time.monotonic() < end_time:
+        try:
+            if sys.argv[1] == "1":
+                session.list_directory("nodes/@all/proc")
+            else:
+                session.read("jobs/sim/@all/status", filter="count", pattern=f"x{random.random()}")
+            outcomes["ok"] += 1
+        except OSError as error:
+            outcomes[errno.errorcode[error.errno]] += 1
+threads = [threading.Thread(target=run_calls) for _ in range(800)]
+for thread in threads:
+    thread.start()
+for thread in threads:
+    thread.join()
+print(dict(outcomes))
+END
+check_known_issue expect_output EBUSY
+wait "$listing_pid"
+output=$(cat listings.txt)
+echo "$output"
+[[ ! -e watch_status ]] || check_known_issue fail_case "the watch has exited with status $(cat watch_status): $(tail -1 watch.txt)"
+check_known_issue reject_output overloaded

@@ -1,0 +1,23 @@
+#!/bin/bash
+# A session of `--slurm-job ID` is watched without a JOB, so `watch` follows all steps, and exits with 0 only when the
+# Slurm job has ended, also through `--connect ssh://`. The remote `watch` exits with 0 after the first step, and misses
+# the hang of the second. With trigger=0 `watch` uses the session's directory.
+# user: root
+# packages: slurm-client slurmctld slurmd
+# expected_failure: strict
+trigger=1
+. "$CASE_COMMON"
+start_slurm
+compile_slurm_task
+compile_c first_step <<< 'int main(void) { close(creat("ready", 0644)); while (access("should_exit", 0)) usleep(50000); }'
+job_id=$(submit_job --nodes 2 --ntasks 2 --wrap 'srun ./first_step; sleep 2; srun ./task')
+wait_until test -e ready
+start_session --slurm-job "$job_id" --network 127.0.0.0/8
+use_mock_ssh same_host
+chmod 666 contacted_hosts
+options=()
+if ((trigger)); then options=(--connect ssh://login); fi
+(sleep 3; touch should_exit) &
+run_tgfs "${options[@]}" watch --after 8s
+job_state=$(squeue --noheader --format=%T)
+[[ $exit_status == [14] ]] || check_known_issue fail_case "expected exit status 4 or 1 for a job in state $job_state, got $exit_status: $output"
