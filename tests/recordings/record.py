@@ -77,7 +77,7 @@ def make_script(job: Job, has_perf_events: bool) -> str:
             "start_session" if has_perf_events else "start_session_without_perf_events",
             f"poll_until 80 has_files {rank_count} 'ready.*'",
             "sleep 1.5  # The ranks reach their positions.",
-            "tgfs diagnose --format json --save-evidence evidence.json > report.json || true",
+            "tgfs diagnose --nccl-status --format json --save-evidence evidence.json > report.json || true",
             "tgfs stacks --load report.json | sed -E '/^(complete|partial)/,$d'",
             f'echo "{RESULT_MARKER}[$(< report.json), $(< evidence.json)]{RESULT_MARKER}"',
         ]

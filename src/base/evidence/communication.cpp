@@ -207,6 +207,12 @@ std::string format_communication(const Communication& communication) {
   return text;
 }
 
+std::string format_nccl_report(const NcclReport& report) {
+  std::string text;
+  append_nccl_report(text, report);
+  return text;
+}
+
 Result<Communication> parse_communication(std::string_view text) {
   Communication communication;
   std::string_view section;

@@ -125,7 +125,7 @@ struct Communication {
   std::vector<Operation> operations;              // Sorted.
   std::string gpu_library;                   // One whose kernels can wait for other ranks, such as `NCCL`.
   std::vector<GroupCounter> group_counters;  // In the order of their creation.
-  NcclReport nccl;                           // Only of rank 0.
+  NcclReport nccl;                           // Only of rank 0, from its file `nccl_status`.
 
   auto operator<=>(const Communication&) const = default;
 };
@@ -136,6 +136,8 @@ MessagePeer make_message_peer(uint32_t peer_rank, uint32_t rank, uint32_t world_
 std::optional<uint32_t> resolve_message_peer(const MessagePeer& peer, uint32_t rank, uint32_t world_size);
 
 std::optional<OperationKind> parse_operation_kind(std::string_view name);
+// The content of `nccl_status`, which parse_communication accepts.
+std::string format_nccl_report(const NcclReport& report);
 std::string format_communication(const Communication& communication);
 // Ignores unknown fields. Returns EBADMSG for an invalid value.
 Result<Communication> parse_communication(std::string_view text);

@@ -3,7 +3,6 @@
 #include "provider/communication/mpi.h"
 #include "provider/communication/torch.h"
 #include "provider/process/capture/python_capture.h"
-#include "provider/process/gpu_files.h"
 
 namespace tgfs::process {
 namespace {
@@ -73,17 +72,11 @@ Result<evidence::Communication> examine_libraries(const VariableRead& read, Quer
 
 }  // namespace
 
-Result<Bytes> read_communication(const VariableRead& read, const EvidenceSources& sources,
-                                 QueryContext& queries) {
-  // `read.modules` keeps the members of `sources` alive.
-  const auto nccl = std::make_shared<std::optional<evidence::NcclReport>>();
-  return read_until_answered(read.process, queries, [read, sources, nccl](QueryContext& context) {
+Result<Bytes> read_communication(const VariableRead& read, QueryContext& queries) {
+  return read_until_answered(read.process, queries, [read](QueryContext& context) {
     std::string gpu_library;
     return examine_libraries(read, context, gpu_library).map([&](evidence::Communication&& communication) {
-      if (gpu_library.ends_with("CCL") && !*nccl)
-        *nccl = query_nccl_report(*read.process, sources, context.get_times().deadline);
       communication.gpu_library = gpu_library;
-      communication.nccl = nccl->value_or(evidence::NcclReport());
       return select_range(make_bytes(format_communication(communication)), read.range);
     });
   });

@@ -155,17 +155,17 @@ Result<std::string> read_nccl_ids(const Process& process, const EvidenceSources&
   return fmt::to_string(fmt::join(lines, ""));
 }
 
-evidence::NcclReport query_nccl_report(const Process& process, const EvidenceSources& sources,
-                                       TimePoint deadline) {
+std::string read_nccl_status(const Process& process, const EvidenceSources& sources, TimePoint deadline) {
   const auto identity = sources.scanner.find_rank(process);
-  if (!identity || identity->rank != 0) return {};
+  if (!identity || identity->rank != 0)
+    return evidence::format_nccl_report({.unknown_reason = "only the file of rank 0 has the report"});
   const auto response = sources.scanner.scan_processes().and_then([&](const SnapshotPointer& snapshot) {
     return find_job(snapshot->jobs, identity->job_name).and_then([&](const Job* job) {
       return query_ras(process, *job, compute_deadline(deadline, kMaxRasTime));
     });
   });
-  if (!response) return {.unknown_reason = "RAS: " + response.error().message};
-  return communication::parse_nccl_report(*response);
+  if (!response) return evidence::format_nccl_report({.unknown_reason = "RAS: " + response.error().message});
+  return evidence::format_nccl_report(communication::parse_nccl_report(*response));
 }
 
 }  // namespace tgfs::process

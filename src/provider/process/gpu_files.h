@@ -1,7 +1,6 @@
-// The contents of `gpu`, `gpu_stack` and `nccl_id`, and NCCL's part of `communication`.
+// The contents of `gpu`, `gpu_stack`, `nccl_id` and `nccl_status`.
 #pragma once
 
-#include "base/evidence/communication.h"
 #include "provider/entry/file_query.h"
 #include "provider/gpu/debugger.h"
 #include "provider/gpu/nvml.h"
@@ -27,8 +26,7 @@ Result<std::string> read_nccl_ids(const Process& process, const EvidenceSources&
 
 // Queries NCCL's RAS service if `process` is rank 0, so that a read of all ranks is one query. Connects only
 // to an address whose every listener belongs to a rank of that job: all jobs of a user share the default
-// port.
-evidence::NcclReport query_nccl_report(const Process& process, const EvidenceSources& sources,
-                                       TimePoint deadline);
+// port. The query can crash ranks that are creating a communicator (journal/nccl-status.md).
+std::string read_nccl_status(const Process& process, const EvidenceSources& sources, TimePoint deadline);
 
 }  // namespace tgfs::process

@@ -35,6 +35,7 @@ enum class Content : uint8_t {
   kKernelStack,
   kLoadedFiles,
   kNcclIds,
+  kNcclStatus,
   kProgress,
   kRegisters,
   kStacks,
@@ -63,8 +64,9 @@ struct FileType {
   }
 };
 
-// It is not listed, so that no recursive read attaches a debugger.
-constexpr FileType kKernelStackType{"gpu_stack", Content::kKernelStack};
+// A read of these can crash the job. They are not listed, so that no recursive read includes them.
+constexpr auto kUnlistedFileTypes =
+    std::to_array<FileType>({{"gpu_stack", Content::kKernelStack}, {"nccl_status", Content::kNcclStatus}});
 // An entry with kExpression is a directory of such files.
 constexpr auto kFileTypes = std::to_array<FileType>({
     {"affinity", Content::kText, {}, read_affinity},
@@ -228,7 +230,7 @@ class ProcessFile : public ProcessEntry {
     const Process& process = *process_;
     switch (type_.content) {
       case Content::kCommunication:
-        return read_communication({process_, get_modules(), range}, state_->get_evidence_sources(), queries);
+        return read_communication({process_, get_modules(), range}, queries);
       case Content::kControl:
         break;
       case Content::kEvidence:
@@ -242,6 +244,9 @@ class ProcessFile : public ProcessEntry {
         return state_->gpus.read_kernel_stack(process, queries.get_times()).map(select_text);
       case Content::kNcclIds:
         return read_nccl_ids(process, state_->get_evidence_sources()).map(select_text);
+      case Content::kNcclStatus:
+        return select_text(
+            read_nccl_status(process, state_->get_evidence_sources(), queries.get_times().deadline));
       case Content::kLoadedFiles:
         return read_loaded_files(process, state_->modules, queries).map(select_text);
       case Content::kProgress:
@@ -460,7 +465,9 @@ class ProcessDirectory : public ProcessEntry {
 
   Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override {
     if (has_children_directory_ && name == kChildrenName) return open_children_directory(blocking);
-    if (name == kKernelStackType.name) return std::make_shared<ProcessFile>(*this, kKernelStackType);
+    if (const auto* type = std::ranges::find(kUnlistedFileTypes, name, &FileType::name);
+        type != kUnlistedFileTypes.end())
+      return make_child(*this, *type);
     if (name == kCoreName) return std::make_shared<CoreFile>(*this);
     if (name == kThreadsName) return open_threads_directory(blocking);
     if (name == kProfileFileName) {

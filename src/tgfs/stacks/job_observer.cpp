@@ -163,7 +163,6 @@ diagnosis::Observation JobObserver::parse_observation(RankNames& rank_names) con
 }
 
 std::vector<diagnosis::CommunicationClass> JobObserver::read_communications(RankNames& rank_names) {
-  if (!nccl_communications_.empty()) return nccl_communications_;
   auto file = session_->open_file(options_.format_selection(options_.ranks) + ":format=json/communication",
                                   O_RDONLY | TGFS_O_READ_AT_OPEN);
   const auto report = file.and_then(tools::read_report);
@@ -173,10 +172,13 @@ std::vector<diagnosis::CommunicationClass> JobObserver::read_communications(Rank
     if (auto communication = evidence::parse_communication(content_class.content))
       classes.push_back({rank_names.parse_set(content_class.members), std::move(*communication)});
   }
-  for (diagnosis::CommunicationClass& rank_class : classes) {
-    if (rank_class.communication.nccl == evidence::NcclReport()) continue;
-    resolve_nccl_ranks(*session_, options_, rank_class.communication.nccl);
-    nccl_communications_ = classes;
+  const auto nccl_class = std::ranges::find_if(classes, [](const diagnosis::CommunicationClass& rank_class) {
+    return rank_class.communication.gpu_library.ends_with("CCL");
+  });
+  uses_nccl_ = nccl_class != classes.end();
+  if (uses_nccl_ && options_.reads_nccl_status) {
+    if (!nccl_report_) nccl_report_ = read_nccl_report(*session_, options_);
+    nccl_class->communication.nccl = *nccl_report_;
   }
   return classes;
 }
@@ -202,7 +204,13 @@ JobDiagnosis JobObserver::diagnose(RankNames& rank_names) {
   result.uses_gpus = std::ranges::any_of(observation.classes, [](const auto& rank_class) {
     return rank_class.evidence.threads.front().hidden_waker == evidence::HiddenWaker::kDevice;
   });
-  if (result.verdict != diagnosis::Verdict::kStalled) nccl_communications_.clear();
+  if (result.verdict != diagnosis::Verdict::kStalled) {
+    nccl_report_.reset();
+  } else if (uses_nccl_ && !options_.reads_nccl_status && result.suspect_ranks.empty()) {
+    result.summary +=
+        " `tgfs diagnose --nccl-status` asks NCCL which rank lags, but can crash a job that is creating a "
+        "communicator.";
+  }
   return result;
 }
 

@@ -51,7 +51,8 @@ class JobObserver {
   std::vector<std::string> first_exited_sets_;  // The members that the first sample reported as exited.
   std::string recording_;
   // A query of NCCL's RAS service reaches every process of the job, so one serves as long as the stall lasts.
-  std::vector<diagnosis::CommunicationClass> nccl_communications_;
+  std::optional<evidence::NcclReport> nccl_report_;
+  bool uses_nccl_ = false;  // As of the last `read_communications`.
   bool is_outdated_ = false;
   uint32_t sample_count_ = 0;
   TimePoint first_sample_time_;

@@ -1,4 +1,4 @@
-// The ranks of the processes that NCCL reports.
+// NCCL's report about a job, with the ranks of the processes that it names.
 #pragma once
 
 #include "base/evidence/communication.h"
@@ -7,8 +7,10 @@
 
 namespace tgfs::stacks {
 
-// Sets the rank of each outlier whose `process_id` exactly one rank has. NCCL's own ranks are local to a
-// communicator, and need not be those of the launcher.
-void resolve_nccl_ranks(client::Session& session, const Options& options, evidence::NcclReport& report);
+// Reads `nccl_status`, and sets the rank of each outlier whose `process_id` exactly one rank has: NCCL's own
+// ranks are local to a communicator. Returns an empty report if it has no outlier.
+evidence::NcclReport read_nccl_report(client::Session& session, const Options& options);
+
+void add_nccl_status_option(CLI::App& command, Options& options);
 
 }  // namespace tgfs::stacks

@@ -47,6 +47,9 @@ struct Options {
   bool skips_stragglers = false;
   // Adds the first suspect's kernel. It is off because the debugger stops that rank (journal/gpu-jobs.md).
   bool shows_gpu_frames = false;
+  // Names a lagging rank without PyTorch's counters. It is off because the query can crash ranks that are
+  // creating a communicator (journal/nccl-status.md). Turn it on for a stall that has no other suspect.
+  bool reads_nccl_status = false;
   std::string evidence_path;                  // Gets the input of the diagnosis.
   std::string load_path;                      // A saved report to show instead of a job.
   std::string compare_path;                   // An earlier report.

@@ -14,6 +14,7 @@
 #include "tgfs/stacks/group_selection.h"
 #include "tgfs/stacks/job_selection.h"
 #include "tgfs/stacks/job_stop.h"
+#include "tgfs/stacks/nccl_ranks.h"
 #include "tgfs/stacks/render.h"
 #include "tgfs/stacks/sampling.h"
 #include "tgfs/stacks/saved_report.h"
@@ -245,6 +246,7 @@ void tgfs::add_diagnose_command(CommandLine& command_line) {
   command.remove_option(command.get_option("--stop"));
   command.add_flag("--gpu-frames", options->shows_gpu_frames,
                    "Adds the first suspect's kernel, from cuda-gdb. That stops the rank for seconds.");
+  stacks::add_nccl_status_option(command, *options);
   add_text_option(command, "--save-evidence", "FILE", options->evidence_path,
                   "Saves the input of the diagnosis, for the report of a wrong verdict.");
   command.get_option("--samples")

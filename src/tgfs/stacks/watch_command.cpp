@@ -8,6 +8,7 @@
 #include "tgfs/stacks/crash_monitor.h"
 #include "tgfs/stacks/group_selection.h"
 #include "tgfs/stacks/job_monitor.h"
+#include "tgfs/stacks/nccl_ranks.h"
 #include "tgfs/stacks/render.h"
 #include "tgfs/stacks/sampling.h"
 #include "tgfs/stacks/stacks_command.h"
@@ -321,6 +322,7 @@ void tgfs::add_watch_command(CommandLine& command_line) {
   add_duration_option(command, "--hold", options->crash.hold_duration,
                       "Keeps that rank held for this long after the report, for `tgfs read` or a debugger.")
       ->needs(crash);
+  stacks::add_nccl_status_option(command, *options);
   add_text_option(command, "-o,--output", "FILE", options->output_path,
                   "The report (default: tgfs-report.json).");
   add_timeout_option(command, options->timeout);

@@ -1,5 +1,6 @@
 #!/bin/bash
-# All ranks wait in one line, and only NCCL's RAS service knows which lags. tgfs queries it once for a job, and never at
+# All ranks wait in one line, and only NCCL's RAS service knows which lags. tgfs queries it only on request, once for a job,
+# and never at
 # a port that another job shares. The library is a mock, which numbers the ranks in reverse.
 . "$CASE_COMMON"
 compile_c libnccl.so.2 -shared -fPIC -Wl,-soname,libnccl.so.2 << 'END'
@@ -52,7 +53,24 @@ start_job 3 ./program >> log
 echo "${rank_pids[2]}" > lagging_pid
 wait_until has_lines 3 log
 start_session
+touch queries
 run_tgfs diagnose job --samples 4
+expect_output '^stalled'
+expect_output 'diagnose --nccl-status'
+run_tgfs watch job --after 1s --exit-on stalled
+expect_status 5
+run_tgfs read jobs/job/@all/communication
+expect_output 'gpu_library: NCCL'
+run_tgfs ls jobs/job/0
+reject_output nccl_status
+expect_equal 'queries by default' '' "$(xargs < queries)"
+
+run_tgfs watch job --after 1s --exit-on stalled --nccl-status
+expect_output 'Rank 2 launched 5 AllReduce'
+expect_equal queries job "$(xargs < queries)"
+: > queries
+run_tgfs diagnose job --samples 4 --nccl-status
+reject_output 'diagnose --nccl-status'
 expect_output '^stalled'
 expect_output '^Suspect 1  \[1 rank: 2\]'
 expect_output 'Rank 2 launched 5 AllReduce operations on the NCCL communicator 0+ab, and other members 6'
@@ -61,17 +79,17 @@ expect_equal queries job "$(xargs < queries)"
 job_name=same_port; start_job 1 ./program >> log
 job_name=own_port; start_job 1 ./program localhost:28100 >> log
 wait_until has_lines 5 log
-run_tgfs read jobs/job/@all/communication
+run_tgfs read jobs/job/@all/nccl_status
 expect_output 'nccl_unknown: RAS: a process outside the job also listens on port 28028'
-run_tgfs read jobs/own_port/0/communication
+run_tgfs read jobs/own_port/0/nccl_status
 expect_output '^nccl_communicators: 1$'
 expect_equal queries 'job own_port' "$(xargs < queries)"
 
 kill -STOP "${rank_pids[4]}"
-run_tgfs read jobs/own_port/0/communication
+run_tgfs read jobs/own_port/0/nccl_status
 expect_output 'nccl_unknown: RAS: no rank responds on port 28100'
 kill -CONT "${rank_pids[4]}"
 touch is_silent
-run_tgfs read jobs/own_port/@all:timeout=2s/communication
+run_tgfs read jobs/own_port/@all:timeout=2s/nccl_status
 expect_status 0
 expect_output 'nccl_unknown: RAS: no response within the timeout'
