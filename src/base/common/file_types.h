@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -130,6 +131,15 @@ struct WriteRequest {
   uint64_t lease_owner = 0;                 // For `ctl`; see LeaseOwner.
   std::vector<uint64_t> open_lease_owners;  // Only for a `renew` or `release` without a `lease_owner`.
   TimePoint arrival_time = kNever;          // At the node server. Not sent.
+  // Set by the node server, and not sent. Any thread may call it.
+  std::function<bool()> has_expired;
+
+  // A provider calls this before each system call that changes something. It fails once the write may have
+  // returned to its caller, so that a later write may have taken effect. A provider that has had no effect
+  // returns the error, and otherwise EINPROGRESS.
+  Status check_expiry() const {
+    return has_expired && has_expired() ? make_error(ETIME, "the write expired before this step") : Status();
+  }
 
   TGFS_FIELDS(data, mode, offset, creation_permissions, should_truncate, should_sync, needs_replacement,
               sequence_number, is_continuation, needs_earlier_requests, may_stage, is_append_only,

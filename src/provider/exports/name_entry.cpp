@@ -52,8 +52,10 @@ Status check_writable(const Location& directory) {
 }
 
 // Removes what it can, and returns the first error. Members that share the tree remove each other's names.
-Status remove_tree(int parent_descriptor, const char* name, int depth, bool& has_effect) {
+Status remove_tree(const WriteRequest& request, int parent_descriptor, const char* name, int depth,
+                   bool& has_effect) {
   const auto remove_name = [&](int flags) {
+    if (Status status = request.check_expiry(); !status) return status;
     const bool is_removed = unlinkat(parent_descriptor, name, flags) == 0;
     has_effect |= is_removed;
     return is_removed || errno == ENOENT || errno == ESTALE ? Status() : make_system_error(name);
@@ -64,7 +66,8 @@ Status remove_tree(int parent_descriptor, const char* name, int depth, bool& has
   const DirectoryStream stream = open_directory(parent_descriptor, name);
   status = {};
   while (const char* child = stream ? read_name(stream.get()) : nullptr) {
-    Status child_status = remove_tree(dirfd(stream.get()), child, depth + 1, has_effect);
+    Status child_status = remove_tree(request, dirfd(stream.get()), child, depth + 1, has_effect);
+    if (!child_status && child_status.error().code == ETIME) return child_status;
     if (status) status = std::move(child_status);
   }
   return status ? remove_name(AT_REMOVEDIR) : status;
@@ -73,9 +76,13 @@ Status remove_tree(int parent_descriptor, const char* name, int depth, bool& has
 // One command on one member. Each method returns the error that it can predict before it has any effect.
 class NameOperation {
  public:
-  NameOperation(const NameCommand& command, const FileLookup& lookup,
+  NameOperation(const WriteRequest& request, const NameCommand& command, const FileLookup& lookup,
                 std::vector<LocationPointer> directories)
-      : command_(command), change_(command.change), lookup_(lookup), directories_(std::move(directories)) {}
+      : request_(request),
+        command_(command),
+        change_(command.change),
+        lookup_(lookup),
+        directories_(std::move(directories)) {}
 
   // `opened_inode` is what had the name at the open.
   Status run_command(InodePointer opened_inode) {
@@ -134,6 +141,7 @@ class NameOperation {
     const Result<LocationPointer> parent = find_directory(location->parent);
     if (!parent) return parent;
     if (change_.makes_parents && !is_check()) {
+      if (const Status status = request_.check_expiry(); !status) return forward_error(status);
       if (mkdirat((*parent)->inode->get_descriptor(), location->name.c_str(), ACCESSPERMS) == 0) {
         if (const Status status = sync_directory(*(*parent)->inode); !status) return forward_error(status);
       } else if (errno != EEXIST) {
@@ -146,6 +154,7 @@ class NameOperation {
   Status make_directory() const {
     Status status = location_->inode ? make_error(EEXIST, "'{}' exists", lookup_.name)
                                      : check_writable(*location_->parent);
+    if (status) status = request_.check_expiry();
     if (status && !is_check()) {
       status =
           check_call(mkdirat(get_directory_descriptor(), lookup_.name.c_str(), change_.permissions), "mkdir");
@@ -159,6 +168,7 @@ class NameOperation {
   Status make_link() const {
     Status status = location_->inode ? make_error(EEXIST, "'{}' exists", lookup_.name)
                                      : check_writable(*location_->parent);
+    if (status) status = request_.check_expiry();
     if (status && !is_check()) {
       status =
           check_call(symlinkat(change_.link_target.c_str(), get_directory_descriptor(), lookup_.name.c_str()),
@@ -188,9 +198,10 @@ class NameOperation {
     opened_inode_.reset();
     const int descriptor = directory->inode->get_descriptor();
     if (bool has_effect = false; change_.action == NameAction::kRemoveTree) {
-      const Status status = remove_tree(descriptor, lookup_.name.c_str(), 0, has_effect);
+      const Status status = remove_tree(request_, descriptor, lookup_.name.c_str(), 0, has_effect);
       return has_effect ? mark_unknown(status) : status;
     }
+    if (Status status = request_.check_expiry(); !status) return status;
     const int flags = needs_directory ? AT_REMOVEDIR : 0;
     const Status status = check_call(unlinkat(descriptor, lookup_.name.c_str(), flags), lookup_.name);
     return !status && status.error().code == ENOENT ? report_no_work(status) : status;
@@ -211,7 +222,8 @@ class NameOperation {
                         "the mode is {:o}, and the mount has shown {:o} for the group; use `tgfs chmod`",
                         old_permissions, change_.expected_permissions.value_or(0));
     }
-    if (!is_check()) return (*target)->inode->set_permissions(permissions);
+    if (!is_check())
+      return request_.check_expiry().and_then([&] { return (*target)->inode->set_permissions(permissions); });
     return geteuid() == 0 || geteuid() == status.st_uid
                ? Status()
                : make_error(EPERM, "'{}' has another owner", lookup_.name);
@@ -272,6 +284,7 @@ class NameOperation {
 
   Status move_name(const LocationPointer& directory, const std::string& name) const {
     const auto rename_with = [&](unsigned flags) {
+      if (Status status = request_.check_expiry(); !status) return status;
       return check_call(syscall(SYS_renameat2, get_directory_descriptor(), lookup_.name.c_str(),
                                 directory->inode->get_descriptor(), name.c_str(), flags),
                         "rename");
@@ -282,6 +295,7 @@ class NameOperation {
     return status ? sync_directory(*directory->inode) : status;
   }
 
+  const WriteRequest& request_;
   const NameCommand& command_;
   const NameChange& change_;
   const FileLookup& lookup_;
@@ -306,7 +320,7 @@ class NameEntry final : public ExportedEntry {
     const Result<NameCommand> command = decode_value<NameCommand>(request.data);
     if (!command) return forward_error(command);
     const bool is_applied = command->phase == NameCommand::Phase::kApply;
-    const Status status = NameOperation(*command, get_lookup(), directories_)
+    const Status status = NameOperation(request, *command, get_lookup(), directories_)
                               .run_command(is_applied ? std::move(opened_inode_) : opened_inode_);
     if (!status || command->phase != NameCommand::Phase::kCancel) return status;
     return make_error(ECANCELED, "not changed, because not every member can be");
