@@ -271,11 +271,12 @@ Status launch_with_logins(const AgentRequest& request, const ReportHandler& on_r
 }
 
 std::vector<std::string> build_login_arguments(const RemoteSettings& remote, const std::string& host,
-                                               const std::vector<std::string>& command) {
+                                               const std::vector<std::string>& command,
+                                               remote::LoginKind kind) {
   if (remote.launcher_command.empty()) {
     std::string line = "exec";
     for (const std::string& word : command) line += ' ' + quote_for_shell(word);
-    return build_shell_arguments(remote.ssh_command + " -T -x -o BatchMode=yes", {host, line});
+    return build_shell_arguments(remote::add_ssh_options(remote.ssh_command, kind), {host, line});
   }
   // The name of a host has no character that is special to a shell.
   const auto target = std::ranges::find(remote.targets, host, &HostTargets::value_type::first);

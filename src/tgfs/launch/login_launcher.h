@@ -5,6 +5,7 @@
 #pragma once
 
 #include "tgfs/launch/agent_protocol.h"
+#include "tgfs/remote/address.h"
 
 namespace tgfs {
 
@@ -14,6 +15,7 @@ Status launch_with_logins(const AgentRequest& request, const ReportHandler& on_r
 
 // Returns the arguments that run the words of `command` on `host`, and forward the standard streams.
 std::vector<std::string> build_login_arguments(const RemoteSettings& remote, const std::string& host,
-                                               const std::vector<std::string>& command);
+                                               const std::vector<std::string>& command,
+                                               remote::LoginKind kind = remote::LoginKind::kLaunch);
 
 }  // namespace tgfs

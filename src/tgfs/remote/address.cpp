@@ -45,20 +45,30 @@ Result<GatewayCommand> build_ssh_command(std::string_view authority,
   // A leading `-` would make the name an option of ssh.
   if (!target || target->host.empty() || authority.starts_with('-') || target->host.starts_with('-'))
     return make_error(EINVAL, "expected [USER@]HOST[:PORT] after ssh://, got {:?}", authority);
-  GatewayCommand command{
-      target->host,
-      {"/bin/sh", "-c", "exec " + get_variable("TGFS_SSH_COMMAND", "ssh") + R"( -T -x -o BatchMode=yes "$@")",
-       "sh"}};
-  if (target->port != 0)
-    command.arguments.insert(command.arguments.end(), {"-p", std::to_string(target->port)});
   std::string command_line = "exec";
   for (const std::string& argument : remote_arguments) command_line += ' ' + quote_for_shell(argument);
-  command.arguments.push_back(std::string(authority.substr(0, host_index)) + target->host);
-  command.arguments.push_back(command_line);
-  return command;
+  const auto build_arguments = [&](LoginKind kind) {
+    const std::string ssh_command = add_ssh_options(get_variable("TGFS_SSH_COMMAND", "ssh"), kind);
+    std::vector<std::string> arguments = {"/bin/sh", "-c", fmt::format(R"(exec {} "$@")", ssh_command), "sh"};
+    if (target->port != 0) arguments.insert(arguments.end(), {"-p", std::to_string(target->port)});
+    arguments.insert(arguments.end(),
+                     {std::string(authority.substr(0, host_index)) + target->host, command_line});
+    return arguments;
+  };
+  return GatewayCommand{target->host, build_arguments(LoginKind::kTunnel),
+                        build_arguments(LoginKind::kDirectTunnel)};
 }
 
 }  // namespace
+
+// tgfs ends its logins with SIGKILL, so none may carry the user's other logins or forwardings.
+std::string add_ssh_options(const std::string& ssh_command, LoginKind kind) {
+  return fmt::format(
+      "{} -T -x -o BatchMode=yes -o ControlMaster=no -o ClearAllForwardings=yes -o Tunnel=no "
+      "-o PermitLocalCommand=no -o RemoteCommand=none{}{}",
+      ssh_command, kind != LoginKind::kLaunch ? " -o ForwardAgent=no" : "",
+      kind == LoginKind::kDirectTunnel ? " -o ControlPath=none" : "");
+}
 
 Result<std::vector<GatewayCommand>> parse_session_address(std::string_view address,
                                                           const std::string& gateway_name) {

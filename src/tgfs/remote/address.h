@@ -13,7 +13,17 @@ namespace tgfs::remote {
 struct GatewayCommand {
   std::string host;  // For messages.
   std::vector<std::string> arguments;
+  std::vector<std::string> direct_arguments;  // The same for LoginKind::kDirectTunnel, or empty.
 };
+
+enum class LoginKind : uint8_t {
+  kLaunch,        // Keeps the user's ForwardAgent, with which a host logs in to further hosts.
+  kTunnel,        // Uses the user's master connection if there is one, as some sites require.
+  kDirectTunnel,  // Makes its own connection, because the master's may be the one that has failed.
+};
+
+// Returns `ssh_command`, a text for the shell, with the options of each login of tgfs.
+std::string add_ssh_options(const std::string& ssh_command, LoginKind kind);
 
 // Returns one command for each host of `address`. `gateway_name` identifies the tunnel's gateway on a host.
 Result<std::vector<GatewayCommand>> parse_session_address(std::string_view address,

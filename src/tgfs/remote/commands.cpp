@@ -17,7 +17,11 @@ Result<ExitStatus> run_tunnel_command(const CommandContext& context) {
   const Result<pid_t> pid = fork_child({});
   if (!pid) return forward_error(pid);
   std::signal(SIGPIPE, SIG_IGN);
-  if (*pid == 0) run_tunnel(resolve_session_path(context.session_directory), STDIN_FILENO);
+  if (*pid != 0) return ExitStatus::kComplete;
+  // The tunnel then ends as at its client's exit, so the gateway releases the client's files.
+  for (const int signal_number : {SIGTERM, SIGHUP, SIGINT})
+    std::signal(signal_number, [](int /*number*/) { ::shutdown(STDIN_FILENO, SHUT_RD); });
+  run_tunnel(resolve_session_path(context.session_directory), STDIN_FILENO);
   return ExitStatus::kComplete;
 }
 

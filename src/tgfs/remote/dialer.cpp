@@ -18,6 +18,8 @@ using AttemptCallback = std::function<void(Result<Transport>)>;
 using AttemptResult = Result<std::unique_ptr<ConnectionAttempt>>;
 
 constexpr size_t kMaxDiagnosticBytes = 2048;
+constexpr std::string_view kRefusedLoginHint =
+    " (ssh must log in without a prompt; set its options in TGFS_SSH_COMMAND)";
 
 class CommandAttempt final : public ConnectionAttempt {
  public:
@@ -35,15 +37,16 @@ class CommandAttempt final : public ConnectionAttempt {
     wait_for_child(pid_);
   }
 
-  static AttemptResult start(const GatewayCommand& command, EventLoop& loop, AttemptCallback on_done) {
+  static AttemptResult start(const std::vector<std::string>& arguments, EventLoop& loop,
+                             AttemptCallback on_done) {
     Result<DescriptorPair> sockets = create_socket_pair(SOCK_STREAM);
     Result<DescriptorPair> pipe = sockets ? create_pipe() : forward_error(sockets);
     if (!pipe) return forward_error(pipe);
     for (const int descriptor : {sockets->first.get(), pipe->first.get()})
       ::fcntl(descriptor, F_SETFL, O_NONBLOCK);
     const Result<pid_t> pid = start_program(
-        command.arguments, {.child = {.parent_death_signal = SIGKILL},
-                            .streams = {sockets->second.get(), sockets->second.get(), pipe->second.get()}});
+        arguments, {.child = {.parent_death_signal = SIGKILL},
+                    .streams = {sockets->second.get(), sockets->second.get(), pipe->second.get()}});
     if (!pid) return forward_error(pid);
     return std::make_unique<CommandAttempt>(loop, *pid, std::move(sockets->first), std::move(pipe->first),
                                             std::move(on_done));
@@ -82,7 +85,7 @@ class CommandAttempt final : public ConnectionAttempt {
     std::erase(message, '\r');
     if (message.find("Permission denied") != std::string::npos ||
         message.find("Host key") != std::string::npos) {
-      message += " (ssh must log in without a prompt; set its options in TGFS_SSH_COMMAND)";
+      message += kRefusedLoginHint;
     } else if (message.find("not found") != std::string::npos ||
                message.find("not expected") != std::string::npos) {
       message += " (set TGFS_REMOTE_TGFS to the path of tgfs " TGFS_VERSION " on that host)";
@@ -147,8 +150,19 @@ Result<Endpoint> create_guest_endpoint(const Credential& credential) {
 
 std::string get_gateway_version() { return fmt::format("{}/{}", TGFS_VERSION, client_protocol::kVersion); }
 
+// The user's master connection serves the first login, and each one that follows a refusal.
 Endpoint create_command_endpoint(const GatewayCommand& command) {
-  return {command.host, std::bind_front(&CommandAttempt::start, command)};
+  const auto dial = [command, may_use_master = std::make_shared<bool>(true)](EventLoop& loop,
+                                                                             const AttemptCallback& on_done) {
+    return CommandAttempt::start(
+        std::exchange(*may_use_master, false) || command.direct_arguments.empty() ? command.arguments
+                                                                                  : command.direct_arguments,
+        loop, [may_use_master, on_done](Result<Transport> transport) {
+          *may_use_master = !transport && transport.error().message.ends_with(kRefusedLoginHint);
+          on_done(std::move(transport));
+        });
+  };
+  return {command.host, dial};
 }
 
 Result<std::vector<Endpoint>> list_endpoints(const std::string& session) {

@@ -133,11 +133,11 @@ class Tunnel {
     for (Route& route : routes_) {
       if (const Route& preferred = routes_.front(); &route != &preferred && !route.failure && !route.attempt)
         route.dial_time = preferred.failure ? now : preferred.dial_time + kPreferenceDelay;
-      if (route.attempt && now - route.dial_time > kAttemptTimeout)
+      if (route.attempt && now >= get_attempt_deadline(route))
         fail_route(route,
                    {ETIMEDOUT, fmt::format("no response within {}", format_duration(kAttemptTimeout))});
       if (!route.attempt && route.dial_time <= now) dial_route(route);
-      if (!route.attempt) wakeup = std::min(wakeup, route.dial_time);
+      wakeup = std::min(wakeup, route.attempt ? get_attempt_deadline(route) : route.dial_time);
     }
     timer_->set_expiry(wakeup);
     const auto has_ended = [this](const Route& route) {
@@ -145,6 +145,11 @@ class Tunnel {
     };
     if (std::ranges::all_of(routes_, has_ended) || now - contact_time_ > kReconnectTimeout)
       end_session(describe_failures());
+  }
+
+  // The first link has one timeout for all routes.
+  TimePoint get_attempt_deadline(const Route& route) const {
+    return (gateway_id_ == 0 ? contact_time_ : route.dial_time) + kAttemptTimeout;
   }
 
   void dial_route(Route& route) {

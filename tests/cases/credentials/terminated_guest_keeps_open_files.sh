@@ -2,7 +2,6 @@
 # A guest's program has 16 files open, and gets SIGTERM together with its `tgfs tunnel` process, as at the end of a
 # batch job or a login session. A client's death closes its files. The gateway keeps them for 10 minutes, so each later
 # open with the credential gives EMFILE. With trigger=0 only the program gets the signal.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 start_session --simulate 1 --ranks-per-node 2
@@ -22,4 +21,4 @@ for path in /proc/[0-9]*; do
 done
 kill -TERM "${pids[@]}"
 can_read() { run_tgfs --connect guest.tgfs read jobs/sim/@all:filter=count/status > /dev/null; ((exit_status == 0)); }
-poll_until 20 can_read || check_known_issue fail_case "expected a read within 20 s of the client's death, got: $output"
+poll_until 20 can_read || fail_case "expected a read within 20 s of the client's death, got: $output"

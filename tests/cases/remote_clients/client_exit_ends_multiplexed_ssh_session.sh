@@ -5,7 +5,6 @@
 # user then runs a program through `ssh` on the same host. ssh keeps its master until every session has ended, and a
 # user: root
 # packages: openssh-server openssh-client
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 mount -t tmpfs tmpfs /run
@@ -28,4 +27,4 @@ address=ssh://127.0.0.1:2200$TGFS_SESSION
 tgfs --connect "$address" top sim -n 4 --interval 1s > /dev/null &
 sleep 1.5
 run_command ssh -F ssh_config -p 2200 127.0.0.1 'sleep 6; echo finished'
-check_known_issue expect_output '^finished'
+expect_output '^finished'

@@ -3,7 +3,6 @@
 # `ssh n1 PROGRAM`, as mpirun does. `tgfs down` ends only the session: the job's ssh must survive it.
 # user: root
 # packages: fuse3 openssh-client openssh-server procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/ssh_hosts.sh"
 trigger=1
@@ -18,4 +17,4 @@ on_host head 'setsid sh job.sh &> job_log &'
 wait_until test -e job_started
 run_on_host head tgfs down
 sleep 2
-[[ ! -e job_status ]] || check_known_issue fail_case "down has ended the job, whose ssh exited with status $(< job_status)"
+[[ ! -e job_status ]] || fail_case "down has ended the job, whose ssh exited with status $(< job_status)"

@@ -3,7 +3,6 @@
 # --front-end-host breaks once, and tgfs replaces it. `tgfs down` must then end the session as usual.
 # user: root
 # packages: fuse3 openssh-client openssh-server procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/ssh_hosts.sh"
 trigger=1
@@ -16,4 +15,4 @@ on_host head "tgfs up --hosts n1 --front-end-host n1 --ssh-command 'ssh -F $PWD/
 sleep 3
 wait_until on_host head 'tgfs status > /dev/null'
 run_on_host head timeout 30 tgfs down
-check_known_issue expect_status 0
+expect_status 0

@@ -5,7 +5,6 @@
 # configuration has no ControlMaster.
 # user: root
 # packages: openssh-server openssh-client socat
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 mount -t tmpfs tmpfs /run
@@ -41,4 +40,4 @@ with tgfs.Session(sys.argv[1]) as session, session.open("jobs/sim/@all/status") 
             print("error:", error, flush=True)
 END
 run_command python3 client.py "$address" $proxy_pid
-check_known_issue expect_output '^after: complete'
+expect_output '^after: complete'
