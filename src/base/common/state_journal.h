@@ -1,5 +1,5 @@
 // The state that a front end leaves to its successor: which groups are open, the owners of leases, named
-// groups and reports.
+// groups, reports and credentials.
 #pragma once
 
 #include <array>
@@ -13,11 +13,11 @@
 
 namespace tgfs {
 
-enum class JournalTable : uint8_t { kLineage, kHandles, kLeaseOwners, kNamedGroups, kReports };
+enum class JournalTable : uint8_t { kLineage, kHandles, kLeaseOwners, kNamedGroups, kReports, kCredentials };
 
-inline constexpr std::array kJournalTables{JournalTable::kLineage, JournalTable::kHandles,
+inline constexpr std::array kJournalTables{JournalTable::kLineage,     JournalTable::kHandles,
                                            JournalTable::kLeaseOwners, JournalTable::kNamedGroups,
-                                           JournalTable::kReports};
+                                           JournalTable::kReports,     JournalTable::kCredentials};
 
 struct JournalChange {
   JournalTable table = JournalTable::kLineage;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/common/codec.h"
+#include "base/common/credential_info.h"
 #include "base/common/daemon_info.h"
 #include "base/common/file_types.h"
 #include "base/common/job_survey.h"
@@ -288,6 +289,31 @@ struct ShutDownRequest {
   using Reply = ShutdownReport;
 };
 
+// The calls of CredentialRegistry.
+struct AddCredentialRequest {
+  CredentialInfo credential;
+  TGFS_FIELDS(credential)
+
+  using Reply = EmptyReply;
+};
+
+struct ListCredentialsRequest {
+  using Reply = std::vector<CredentialInfo>;
+};
+
+struct RevokeCredentialRequest {
+  CredentialInfo credential;
+  TGFS_FIELDS(credential)
+
+  using Reply = EmptyReply;
+};
+
+// A gateway starts each guest's connection with this. The connection ends with the credential.
+struct UseCredentialRequest {
+  uint64_t id = 0;
+  TGFS_FIELDS(id)
+};
+
 // The remaining requests are the calls of GroupService with these names.
 struct GuessJobsRequest {
   using Reply = ListRequest::Reply;
@@ -307,7 +333,8 @@ using Request =
                  EarliestTimeRequest, MakeDirectoryRequest, RemoveDirectoryRequest, TemporaryGroupRequest,
                  ClaimGroupRequest, ShareConnectionRequest, ReleaseSlotRequest, BarrierRequest,
                  TopologyRequest, CountersRequest, RemoveDaemonsRequest, ShutDownRequest, GuessJobsRequest,
-                 FormatNodesRequest>;
+                 FormatNodesRequest, AddCredentialRequest, ListCredentialsRequest, RevokeCredentialRequest,
+                 UseCredentialRequest>;
 
 // The body of a response.
 template <typename Reply>

@@ -85,6 +85,8 @@ FileSystem::FileSystem(GroupService& service, const std::shared_ptr<StateJournal
 
 FileSystem::~FileSystem() = default;
 
+const std::shared_ptr<StateJournal>& FileSystem::get_journal() const { return context_->journal; }
+
 const std::shared_ptr<MemoryBudget>& FileSystem::get_budget() const { return context_->service.get_budget(); }
 
 Result<FileSystem::Route> FileSystem::route_path(std::string_view text) {

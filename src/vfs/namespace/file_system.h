@@ -42,6 +42,8 @@ class FileSystem {
                       const std::shared_ptr<StateJournal>& journal = std::make_shared<StateJournal>());
   ~FileSystem();
 
+  const std::shared_ptr<StateJournal>& get_journal() const;
+
   // Returns the attributes that `path` has if it exists, where the layout of the namespace implies them. It
   // asks no node.
   std::optional<Attributes> predict_attributes(std::string_view path);

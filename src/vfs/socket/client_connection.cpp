@@ -184,6 +184,8 @@ void ClientConnection::dispatch_request(const ClientCall& call, std::string_view
                                         const std::set<ClientConnection*>& passed_mounts) {
   const Result<protocol::Request> decoded = decode_value<protocol::Request>(body);
   if (!decoded) return send_status(call, forward_error(decoded));
+  if (const Status status = context_.credentials.check_credential(credential_id_); !status)
+    return send_status(call, status);
   if (call.id != protocol::kNoCall) inherited_files_.clear();
   const auto dispatch = [&, this](const auto& request) {
     if constexpr (requires { request.path; }) {
@@ -451,6 +453,26 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::Re
   context_.session.remove_daemons(*names, [this, call, self = weak_from_this()](const Status& status) {
     if (!self.expired()) send_status(call, status);
   });
+}
+
+void ClientConnection::handle_request(const ClientCall& call, const protocol::AddCredentialRequest& request) {
+  send_status(call, context_.credentials.add_credential(request.credential));
+}
+
+void ClientConnection::handle_request(const ClientCall& call,
+                                      const protocol::ListCredentialsRequest& /*request*/) {
+  send_reply(call, context_.credentials.list_credentials());
+}
+
+void ClientConnection::handle_request(const ClientCall& call,
+                                      const protocol::RevokeCredentialRequest& request) {
+  context_.credentials.revoke_credential(request.credential);
+  send_status(call, {});
+}
+
+void ClientConnection::handle_request(const ClientCall& /*call*/,
+                                      const protocol::UseCredentialRequest& request) {
+  credential_id_ = request.id;
 }
 
 void ClientConnection::handle_request(const ClientCall& call, const protocol::GuessJobsRequest& /*request*/) {

@@ -6,6 +6,7 @@
 
 #include "runtime/client_protocol/messages.h"
 #include "vfs/namespace/file_system.h"
+#include "vfs/socket/credential_registry.h"
 #include "vfs/socket/frame_stream.h"
 #include "vfs/socket/payload_arena.h"
 
@@ -28,6 +29,7 @@ struct ServerContext {
   std::map<uint64_t, ClientConnection*> latest_connections;  // By HelloRequest::client_key.
   // The temporary groups of earlier front ends that no connection has claimed, each with its client's PID.
   std::map<std::string, pid_t> unclaimed_groups = file_system.list_temporary_groups();
+  CredentialRegistry credentials{file_system.get_journal()};
   std::shared_ptr<RequestAdmission> admission =
       std::make_shared<RequestAdmission>(RequestAdmission{file_system.get_budget()});
 };
@@ -81,6 +83,10 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   void handle_request(const ClientCall& call, const client_protocol::RemoveDaemonsRequest& request);
   void handle_request(const ClientCall& call, const client_protocol::ShutDownRequest& request);
   void handle_request(const ClientCall& call, const client_protocol::GuessJobsRequest& request);
+  void handle_request(const ClientCall& call, const client_protocol::AddCredentialRequest& request);
+  void handle_request(const ClientCall& call, const client_protocol::ListCredentialsRequest& request);
+  void handle_request(const ClientCall& call, const client_protocol::RevokeCredentialRequest& request);
+  void handle_request(const ClientCall& call, const client_protocol::UseCredentialRequest& request);
   void handle_request(const ClientCall& call, const client_protocol::ReadRequest& request,
                       const OpenFilePointer& file);
   void handle_request(const ClientCall& call, const client_protocol::EventsRequest& request,
@@ -111,6 +117,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   pid_t opener_pid_ = client_pid_;
   const bool is_remote_ = client_pid_ == ::getpid();  // See ClientServer::connect_remote_client.
   bool is_mount_ = false;
+  uint64_t credential_id_ = 0;  // Of a guest.
   uint64_t client_key_ = 0;
   uint64_t pending_restore_count_ = 0;
   client_protocol::CallId hello_call_ = 0;  // Orders the connections of one client.
