@@ -11,6 +11,7 @@
 #include "tgfsd/hang_detector.h"
 #include "tgfsd/mount_daemon.h"
 #include "tgfsd/runtime.h"
+#include "tgfsd/session_end.h"
 #include "tgfsd/session_record.h"
 
 namespace tgfs {
@@ -131,7 +132,10 @@ Status serve_clients(DaemonRuntime& runtime, FrontEnd& front_end, const SessionD
                       [&remote_server] { return remote_server->connect_remote_client(); });
   replicator.set_client_handlers({std::bind_front(&ClientTunnel::handle_frame, &tunnel),
                                   std::bind_front(&ClientTunnel::suspend_streams, &tunnel)});
+  bool has_session_ended = false;
   const auto finish_shutdown = [&] {
+    has_session_ended = true;
+    if (supervision != nullptr) supervision->activity.has_session_ended = true;
     tunnel.flush_streams();
     replicator.dismiss_standby();
     const auto removal = std::make_shared<std::packaged_task<void()>>([record] { record->remove_record(); });
@@ -170,6 +174,7 @@ Status serve_clients(DaemonRuntime& runtime, FrontEnd& front_end, const SessionD
   });
   if (supervision != nullptr && supervision->activity.phase == FrontEndPhase::kServing)
     supervision->activity.phase = FrontEndPhase::kExiting;
+  if (supervision == nullptr && has_session_ended) clear_ended_session(session);
   return status;
 }
 

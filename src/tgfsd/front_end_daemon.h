@@ -16,7 +16,8 @@ enum class FrontEndPhase : uint8_t { kStarting, kServing, kExiting, kSteppingDow
 struct FrontEndActivity {
   std::atomic<FrontEndPhase> phase;
   std::atomic<uint64_t> heartbeat_count;
-  std::array<char, 256> successor;  // With kSteppingDown, it starts with an encoded ContactReport.
+  std::atomic<bool> has_session_ended;  // By `tgfs down` on either host, or by a directory's deletion.
+  std::array<char, 256> successor;      // With kSteppingDown, it starts with an encoded ContactReport.
 };
 
 // What a supervisor gives each of its front ends.
@@ -24,6 +25,7 @@ struct Supervision {
   const ClientListener& listener;
   const JournalStorage& journal;
   FrontEndActivity& activity;
+  bool is_launch_directory = false;        // Its deletion ends the session, even while it has the standby.
   std::string restart_cause;               // Empty for the first one.
   std::optional<ContactReport> successor;  // Of the latest front end, if that has stepped down.
   bool is_takeover = false;                // The predecessor was a standby.

@@ -4,14 +4,18 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <cstring>
 #include <filesystem>
 #include <thread>
 
 #include "base/common/child_process.h"
+#include "provider/process/stop_table.h"
 #include "runtime/session/dead_mount.h"
+#include "tgfsd/forwarder_daemon.h"
 #include "tgfsd/front_end_daemon.h"
 #include "tgfsd/hang_detector.h"
 #include "tgfsd/mount_daemon.h"
+#include "tgfsd/session_end.h"
 #include "tgfsd/standby_daemon.h"
 
 namespace tgfs {
@@ -66,8 +70,6 @@ class FrontEndSupervisor {
     }
   }
 
-  bool was_signaled() const { return is_stopping_; }
-
  private:
   void change_role() {
     if (supervision_.is_takeover) {
@@ -105,6 +107,7 @@ class FrontEndSupervisor {
     const Result<SessionDirectory> session = SessionDirectory::open(session_.get_path());
     if (!session || session->find_supervisor_pid() != getppid())
       return make_error(ESTALE, "the session directory {} was moved or replaced", session_.get_path());
+    if (options_.is_forwarder) return run_forwarder(options_, startup_, &supervision_);
     // A successor must not bring back the nodes that `tgfs remove` took off the roster.
     if (!supervision_.restart_cause.empty()) options_.expected_nodes.clear();
     if (!options_.primary_address.empty()) return run_standby(options_, startup_, supervision_);
@@ -179,13 +182,13 @@ Status supervise_front_ends(DaemonOptions options, Startup& startup) {
        {&options.mount_point, &options.key_file, &options.plugin_directory, &options.log_file}) {
     if (std::error_code error; !path->empty()) *path = std::filesystem::absolute(*path, error);
   }
-  FrontEndSupervisor supervisor(options, startup, *session, std::move(*signals),
-                                {**listener, *storage, *activity});
-  Status status = supervisor.run();
-  // A `tgfs down` on the other host does not come here. One on this host holds the lock.
-  if (is_standby && status && !supervisor.was_signaled()) {
-    if (const auto launch_lock = session->acquire_launch_lock({})) session->clear_state();
-  }
+  // An agent's tag has an `@`.
+  const char* const tag = std::getenv(process::kSessionTagVariable);
+  const bool is_launch_directory = !is_standby || (tag != nullptr && std::strchr(tag, '@') == nullptr);
+  Status status = FrontEndSupervisor(options, startup, *session, std::move(*signals),
+                                     {**listener, *storage, *activity, is_launch_directory})
+                      .run();
+  if (activity->has_session_ended) clear_ended_session(*session);
   return status;
 }
 

@@ -9,6 +9,7 @@
 #include "base/common/isolated_fork.h"
 #include "provider/process/provider.h"
 #include "tgfsd/anchored_start.h"
+#include "tgfsd/forwarder_daemon.h"
 #include "tgfsd/front_end_daemon.h"
 #include "tgfsd/front_end_supervisor.h"
 #include "tgfsd/joining_daemon.h"
@@ -86,8 +87,9 @@ Status run_daemon(const DaemonOptions& options) {
   Startup startup;
   if (Status status = options.should_detach ? startup.detach() : Status(); !status) return status;
   if (options.mode == DaemonMode::kMount) return run_mount(options, startup);
-  if (options.mode == DaemonMode::kFrontEnd)
-    return options.should_restart ? supervise_front_ends(options, startup) : run_front_end(options, startup);
+  if (options.should_restart) return supervise_front_ends(options, startup);
+  if (options.is_forwarder) return run_forwarder(options, startup);
+  if (options.mode == DaemonMode::kFrontEnd) return run_front_end(options, startup);
   // The launcher sends this when the front end is ready.
   if (options.is_local_session && options.mode == DaemonMode::kNode) std::getchar();
   auto settings = load_settings(options, startup);

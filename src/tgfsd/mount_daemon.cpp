@@ -10,6 +10,7 @@
 #include "base/common/lines.h"
 #include "provider/process/polling.h"
 #include "runtime/session/dead_mount.h"
+#include "runtime/session/mount_table.h"
 #include "runtime/session_connector/session_connector.h"
 #include "vfs/fuse/fuse_mount.h"
 
@@ -57,6 +58,8 @@ Status run_mount(const DaemonOptions& options, Startup& startup) {
   mallopt(M_TRIM_THRESHOLD, 32 << 20);
   request_prompt_wakeups();
 
+  std::optional<MountRegistration> registration;
+  if (session) registration.emplace(*session, options.mount_point);
   const std::unique_ptr<EventLoop> loop = create_event_loop();
   const auto signal_watch = loop->watch_descriptor(signals->get(), [&](bool, bool) {
     if (read_signal(*signals) != 0) loop->stop();

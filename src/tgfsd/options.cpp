@@ -137,6 +137,7 @@ Status validate_role_options(const DaemonOptions& options) {
       {"--parent", (is_front_end || is_simulation) && !options.preferred_parent.empty()},
       {"--mount", !is_front_end && !is_mount && !options.mount_point.empty()},
       {"--restart", !is_front_end && options.should_restart},
+      {"--forward", !is_front_end && options.is_forwarder},
       {"--standby-of", !is_front_end && !options.primary_address.empty()},
       {"--expected-nodes", !is_front_end && !options.expected_nodes.empty()},
       {"--export", !has_nodes && !options.exports.empty()},
@@ -178,6 +179,7 @@ std::vector<std::string> format_daemon_arguments(const DaemonOptions& options) {
   if (options.should_detach) arguments.emplace_back("--detach");
   if (options.is_local_session) arguments.emplace_back("--local-session");
   if (options.should_restart) arguments.emplace_back("--restart");
+  if (options.is_forwarder) arguments.emplace_back("--forward");
   const DaemonOptions defaults;
   visit_options([&](const char* flag, auto member, const char* /*value_name*/, const char* /*description*/) {
     if (options.*member != defaults.*member) append_option(arguments, flag, options.*member);
@@ -204,6 +206,7 @@ tl::expected<DaemonOptions, int> parse_daemon_arguments(int argument_count, cons
                   "For `tgfs up` on one host. A node server joins after a line of standard input.");
   parser.add_flag("--restart", options.should_restart,
                   "Front end: runs below a supervisor, which replaces it after a crash or a hang.");
+  parser.add_flag("--forward", options.is_forwarder, "For `tgfs up --front-end-host`.")->group("");
   visit_options([&](const char* flag, auto member, const char* value_name, const char* description) {
     add_option(parser, flag, options.*member)->type_name(value_name)->description(description);
   });

@@ -1,5 +1,6 @@
 #include "tgfsd/standby_daemon.h"
 
+#include "base/common/thread_pool.h"
 #include "protocol/overlay/route.h"
 #include "protocol/standby/standby.h"
 #include "runtime/client_protocol/unix_socket.h"
@@ -7,6 +8,7 @@
 #include "runtime/transport/host_address.h"
 #include "tgfsd/client_tunnel.h"
 #include "tgfsd/runtime.h"
+#include "tgfsd/session_end.h"
 #include "tgfsd/session_record.h"
 
 namespace tgfs {
@@ -33,19 +35,34 @@ class StandbyDaemon {
     } else {
       report_ready();
     }
-    const Status status = runtime_.run(standby_, [this](StopCause /*cause*/) {
+    const Status status = runtime_.run(standby_, [this](StopCause cause) {
+      if (cause == StopCause::kSessionDeleted && supervision_.is_launch_directory && end_session()) return;
       is_stopped_ = true;
       runtime_.get_environment().request_exit({});
     });
     if (!takeover_status_) return takeover_status_;
     FrontEndActivity& activity = supervision_.activity;
     if (activity.phase != FrontEndPhase::kServing) return status;
-    if (status && !is_stopped_) remove_session_record(session_);
+    activity.has_session_ended = status && !is_stopped_;
+    if (activity.has_session_ended) remove_session_record(session_);
     activity.phase = FrontEndPhase::kExiting;
     return status;
   }
 
  private:
+  // The primary then dismisses this standby.
+  Status end_session() {
+    Result<DescriptorPair> sockets = create_socket_pair(SOCK_STREAM | SOCK_NONBLOCK);
+    if (!sockets) return forward_error(sockets);
+    tunnel_.add_client(std::move(sockets->second));
+    get_background_threads().submit_job(
+        [stream = std::make_shared<FileDescriptor>(std::move(sockets->first))] {
+          std::ignore = request_session_end(std::move(*stream));
+        });
+    join_timer_->set_expiry(Clock::now() + kSessionEndTimeout);
+    return {};
+  }
+
   DaemonConfig build_daemon_config() const {
     DaemonConfig config = runtime_.get_config();
     config.join_address = options_.primary_address;

@@ -7,6 +7,9 @@
 
 namespace tgfs {
 
+// Whether the process that served a FUSE mount on `mount_point` has ended.
+bool is_dead_mount(const std::string& mount_point);
+
 // Detaches the mount at `mount_point` if its front end is dead. Does nothing otherwise.
 Status remove_dead_mount(const std::string& mount_point);
 

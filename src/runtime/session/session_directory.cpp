@@ -1,5 +1,6 @@
 #include "runtime/session/session_directory.h"
 
+#include <sys/random.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -28,7 +29,8 @@ class RecordLock final : public SessionLock {
 };
 
 constexpr const char* kLaunchLockName = "launch_lock";
-constexpr const char* kMarkerName = ".tgfs-session";
+constexpr const char* kMarkerName = ".tgfs-session";  // Has the session's ID.
+constexpr size_t kSessionIdSize = 16;
 constexpr Duration kLockPollInterval = std::chrono::milliseconds(10);
 
 // Leaves no file, because `tgfs down` also takes it in a directory without a session.
@@ -138,6 +140,12 @@ Status create_private_directories(const std::filesystem::path& path) {
 
 }  // namespace
 
+Result<std::string> generate_session_id() {
+  uint64_t number = 0;
+  if (getentropy(&number, sizeof number) != 0) return make_system_error("getentropy");
+  return fmt::format("{:0{}x}", number, kSessionIdSize);
+}
+
 std::string resolve_session_path(const std::string& option) {
   const char* variable = secure_getenv("TGFS_SESSION");
   const std::string path = option.empty() && variable != nullptr ? variable : option;
@@ -206,6 +214,7 @@ Result<SessionDirectory> SessionDirectory::open_for_shutdown(const std::string& 
 SessionDirectory::SessionDirectory(std::string path)
     : path_(std::move(path)),
       handle_(std::make_shared<FileDescriptor>(::open(path_.c_str(), O_PATH | O_CLOEXEC))),
+      opened_session_id_(load_session_id()),
       has_seen_lock_file_(has_lock_file()) {}
 
 std::string SessionDirectory::get_state_path(SavedState state) const {
@@ -273,9 +282,23 @@ Result<std::unique_ptr<SessionLock>> SessionDirectory::acquire_launch_lock(Durat
   }
 }
 
+bool SessionDirectory::has_launch_lock_file() const { return !is_missing(*handle_, kLaunchLockName); }
+
 Status SessionDirectory::mark_as_used() const {
-  if (has_current_marker(path_)) return {};
-  return write_private_file(get_marker_path(path_), "in use\n", IfExists::kReplace);
+  if (!load_session_id().empty()) return {};
+  if (!opened_session_id_.empty()) return save_session_id(opened_session_id_);
+  return generate_session_id().and_then(std::bind_front(&SessionDirectory::save_session_id, this));
+}
+
+std::string SessionDirectory::load_session_id() const {
+  std::string text = read_file(get_marker_path(path_)).value_or("");
+  text.resize(text.find_first_not_of("0123456789abcdef") == kSessionIdSize ? kSessionIdSize : 0);
+  return text;
+}
+
+Status SessionDirectory::save_session_id(const std::string& session_id) const {
+  if (session_id != opened_session_id_) opened_session_id_ = session_id;
+  return write_private_file(get_marker_path(path_), session_id + '\n', IfExists::kReplace);
 }
 
 bool SessionDirectory::has_state(SavedState state) const {
@@ -327,10 +350,17 @@ Result<uint64_t> SessionDirectory::increment_epoch() const {
 }
 
 void SessionDirectory::clear_state() const {
+  clear_state_except_id();
+  unlinkat(handle_->get(), kMarkerName, 0);
+}
+
+void SessionDirectory::clear_state_except_id() const {
   if (is_missing(*handle_, kMarkerName)) return;
   std::error_code error;
-  if (is_same_file(*handle_, AT_FDCWD, path_.c_str()))
-    std::filesystem::remove_all(get_gateway_directory(), error);
+  if (is_same_file(*handle_, AT_FDCWD, path_.c_str())) {
+    for (const std::string& directory : {get_gateway_directory(), get_mount_directory()})
+      std::filesystem::remove_all(directory, error);
+  }
   for (std::filesystem::directory_iterator entry(path_, error), end; entry != end; entry.increment(error)) {
     const std::string name = entry->path().filename();
     if (std::ranges::any_of(kFileNames, std::bind_front(is_temporary_file_name, name)))
@@ -339,12 +369,13 @@ void SessionDirectory::clear_state() const {
   for (size_t index = 0; index < kFileNames.size(); ++index) {
     if (const auto state = static_cast<SavedState>(index); state != SavedState::kEpoch) remove_state(state);
   }
-  unlinkat(handle_->get(), kMarkerName, 0);
 }
 
 bool SessionDirectory::is_deleted() const {
-  // Without both files, no command can find the front end.
-  if (has_seen_lock_file_ && !has_lock_file() && is_missing(*handle_, "socket")) return true;
+  // Without the lock file, a command finds the front end only by the socket, which it refuses without the ID.
+  if (has_seen_lock_file_ && !has_lock_file() &&
+      (is_missing(*handle_, "socket") || is_missing(*handle_, kMarkerName)))
+    return true;
   struct stat status {};
   return fstat(handle_->get(), &status) == 0 ? status.st_nlink == 0 : errno == ESTALE;
 }

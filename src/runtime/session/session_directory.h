@@ -23,6 +23,9 @@ bool is_remote_session(const std::string& path);
 // Whether a client of that result reaches a front end on another host, also through a directory's socket.
 bool has_remote_front_end(const std::string& path);
 
+// Returns 16 random hexadecimal digits.
+Result<std::string> generate_session_id();
+
 // The files that let a later command continue or end a session, in the order in which `clear_state` removes
 // them.
 enum class SavedState : uint8_t {
@@ -68,6 +71,7 @@ class SessionDirectory {
   std::string get_log_directory() const { return path_ + "/logs"; }
   // Has the sockets of remote clients and the records of credentials. Its removal ends both.
   std::string get_gateway_directory() const { return path_ + "/.tgfs-gateways"; }
+  std::string get_mount_directory() const { return path_ + "/.tgfs-mounts"; }  // See mount_table.h.
   // Returns `logs/<name>.log`.
   std::string get_log_path(std::string_view name) const;
 
@@ -81,9 +85,18 @@ class SessionDirectory {
   bool has_lock_file() const;
   // Excludes other `up`, `down` and `remove` commands. Returns EBUSY, naming the PID, after `timeout`.
   Result<std::unique_ptr<SessionLock>> acquire_launch_lock(Duration timeout) const;
+  // Whether such a command is running, or was killed.
+  bool has_launch_lock_file() const;
 
-  // Declares that files such as `key` are the session's, until `clear_state`. `save_state` implies it.
+  // Declares that files such as `key` are the session's, until `clear_state`, and gives the session an ID if
+  // it has none. `save_state` implies it.
   Status mark_as_used() const;
+  // Returns the session's random ID, or an empty string without a session. `tgfs up` gives the directories of
+  // all its front ends the same one.
+  std::string load_session_id() const;
+  Status save_session_id(const std::string& session_id) const;
+  // Whether the directory still has the session that it had when it was opened, or that this object began.
+  bool has_same_session() const { return load_session_id() == opened_session_id_; }
   bool has_state(SavedState state) const;
   void remove_state(SavedState state) const;
   // Returns an empty string if nothing is saved.
@@ -97,6 +110,8 @@ class SessionDirectory {
   Result<uint64_t> increment_epoch() const;
   // Removes the key and all state but the epoch, so that the next front end starts a new session.
   void clear_state() const;
+  // The same, but keeps the ID, by which a later command finds the processes that the session has stopped.
+  void clear_state_except_id() const;
 
   // Whether the directory was removed or emptied since it was opened, even if another has its path now.
   bool is_deleted() const;
@@ -111,6 +126,7 @@ class SessionDirectory {
 
   std::string path_;
   std::shared_ptr<const FileDescriptor> handle_;
+  mutable std::string opened_session_id_;  // Or the one that this object has saved since.
   mutable bool has_seen_lock_file_ = false;
 };
 

@@ -2,7 +2,6 @@
 
 #include <poll.h>
 
-#include <array>
 #include <filesystem>
 #include <map>
 #include <mutex>
@@ -49,13 +48,7 @@ Result<ControlSocket> start_tunnel(const std::string& address) {
     return make_error(pid.error().code, "{}; a remote session needs it in $PATH", pid.error().message);
   sockets->second.reset();
   wait_for_child(*pid);  // The tunnel continues in a child of that process, so the caller need not reap it.
-  std::array<char, 16384> buffer;
-  const ssize_t size = TEMP_FAILURE_RETRY(::read(sockets->first.get(), buffer.data(), buffer.size()));
-  const auto state =
-      decode_value<TunnelState>({buffer.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))});
-  if (!state)
-    return make_error(EPROTO, "`{} tunnel` exited without a result; it may be of another release", program);
-  if (*state) return tl::unexpected(**state);
+  if (const Status status = read_tunnel_state(sockets->first.get()); !status) return forward_error(status);
   return std::make_shared<const FileDescriptor>(std::move(sockets->first));
 }
 

@@ -5,6 +5,8 @@
 #include <array>
 #include <cstring>
 
+#include "base/common/codec.h"
+
 namespace tgfs {
 namespace {
 
@@ -18,6 +20,16 @@ struct StreamMessage {
 };
 
 }  // namespace
+
+Status read_tunnel_state(int control_socket) {
+  std::array<char, 16384> buffer;
+  const ssize_t size = TEMP_FAILURE_RETRY(::read(control_socket, buffer.data(), buffer.size()));
+  const auto state =
+      decode_value<TunnelState>({buffer.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))});
+  if (!state)
+    return make_error(EPROTO, "the tunnel of `tgfs` exited without a result; it may be of another release");
+  return *state ? Status(tl::unexpected(**state)) : Status();
+}
 
 Status send_stream(int control_socket, const FileDescriptor& stream) {
   StreamMessage message;

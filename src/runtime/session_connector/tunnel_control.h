@@ -11,6 +11,9 @@ namespace tgfs {
 // The first one follows the first link or its failure. A second one is the cause of the session's end.
 using TunnelState = std::optional<Error>;
 
+// Blocks until the tunnel has its first link, or has ended.
+Status read_tunnel_state(int control_socket);
+
 Status send_stream(int control_socket, const FileDescriptor& stream);
 // Does not block. Returns ECONNRESET at the end, and no descriptor if there is none to take.
 Result<FileDescriptor> receive_stream(int control_socket);

@@ -11,7 +11,7 @@
 namespace tgfs {
 namespace {
 
-constexpr std::string_view kRecordHeader = "tgfs launch 1\n";
+constexpr std::string_view kRecordHeader = "tgfs launch 2\n";
 constexpr Duration kRecordTimeout = std::chrono::seconds(2);
 
 std::string get_tag_path(const std::string& tag) { return tag.substr(tag.find(':') + 1); }

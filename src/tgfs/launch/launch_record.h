@@ -46,6 +46,7 @@ struct LaunchRecord {
   std::string agent_tag;             // As AgentRequest::session_tag.
   std::string job_start_time;        // As RunningJob::start_time.
   std::vector<std::string> aliases;  // The hosts that `up` has taken out of the plan.
+  std::string working_directory;     // Of the `up` that started the forwarder, for its launcher's paths.
   bool has_remote_tgfs_option = false;
   std::optional<Duration> launch_timeout;  // `--timeout`, once each agent has reported or timed out.
   // Those whose node server has joined, which an older copy of the roster does not show.
@@ -55,8 +56,8 @@ struct LaunchRecord {
   RemnantTable remnants;
   std::optional<TreeShutdown> shutdown;
 
-  TGFS_FIELDS(plan, session_tag, agent_tag, job_start_time, aliases, has_remote_tgfs_option, launch_timeout,
-              started_hosts, front_ends, remnants, shutdown)
+  TGFS_FIELDS(plan, session_tag, agent_tag, job_start_time, aliases, working_directory,
+              has_remote_tgfs_option, launch_timeout, started_hosts, front_ends, remnants, shutdown)
 };
 
 std::string encode_launch_record(const LaunchRecord& record);

@@ -1,14 +1,10 @@
 #include "tgfs/launch/remote_front_end.h"
 
-#include <poll.h>
 #include <sys/prctl.h>
 
 #include <csignal>
+#include <filesystem>
 
-#include "base/common/child_process.h"
-#include "client/connection.h"
-#include "runtime/client_protocol/unix_socket.h"
-#include "runtime/session_connector/tunnel_control.h"
 #include "tgfs/command/command.h"
 #include "tgfs/launch/daemon_start.h"
 #include "tgfs/launch/login_launcher.h"
@@ -19,8 +15,6 @@
 
 namespace tgfs {
 namespace {
-
-constexpr int kDeletionPollMilliseconds = 1000;
 
 // A batch scheduler's launcher reaches only the job's nodes, and need not carry binary data.
 RemoteSettings get_front_end_settings(const LaunchPlan& plan) {
@@ -97,30 +91,10 @@ std::vector<remote::Endpoint> list_gateway_endpoints(const LaunchRecord& record)
     const std::vector<std::string> command = {front_end.tgfs_path, "gateway",
                                               "--session=" + front_end.directory, name_option};
     endpoints.push_back(remote::create_command_endpoint(
-        {front_end.host, build_login_arguments(settings, front_end.host, command)}));
+        {front_end.host, build_login_arguments(settings, front_end.host, command, remote::LoginKind::kTunnel),
+         build_login_arguments(settings, front_end.host, command, remote::LoginKind::kDirectTunnel)}));
   }
   return endpoints;
-}
-
-// Blocks until the tunnel has its first link, or has ended.
-Status read_tunnel_state(const FileDescriptor& control) {
-  std::array<char, 16384> buffer;
-  const ssize_t size = TEMP_FAILURE_RETRY(read(control.get(), buffer.data(), buffer.size()));
-  const auto state =
-      decode_value<TunnelState>({buffer.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))});
-  if (!state) return make_error(ECHILD, "the tunnel to the front end has exited");
-  return *state ? Status(tl::unexpected(**state)) : Status();
-}
-
-// As a front end does when its directory is deleted.
-Status shut_down_through_tunnel(const FileDescriptor& control) {
-  Result<DescriptorPair> sockets = create_socket_pair(SOCK_STREAM | SOCK_NONBLOCK);
-  if (!sockets) return forward_error(sockets);
-  if (Status sent = send_stream(control.get(), sockets->second); !sent) return sent;
-  Connection connection(std::move(sockets->first), nullptr, FileDescriptor());
-  return connection
-      .send_request(client_protocol::ShutDownRequest{StopPolicy::kResumeProven}, kDefaultLaunchTimeout)
-      .map([](const ShutdownReport& /*report*/) {});
 }
 
 }  // namespace
@@ -149,18 +123,23 @@ Result<MessagesByName> start_standby(const SessionDirectory& session, const Laun
 }
 
 Status start_forwarder(const SessionDirectory& session, const LaunchPlan& plan) {
-  const std::string tag = get_session_tag(session);
-  StartingDaemon forwarder(tag, {"forward", "--session=" + session.get_path()}, {}, "tgfs");
-  if (const auto ready = forwarder.wait_until_ready(Clock::now() + plan.timeout); !ready)
-    return forward_error(ready);
-  if (plan.mount_point.empty()) return {};
-  const DaemonOptions mount{.mode = DaemonMode::kMount,
-                            .should_detach = true,
-                            .session_directory = session.get_path(),
-                            .memory_budget_mib = plan.memory_budget_mib,
-                            .mount_point = plan.mount_point};
-  return session.save_state(SavedState::kMountPoint, plan.mount_point)
-      .and_then([&] { return start_daemon(tag, mount); })
+  const DaemonOptions options{.mode = DaemonMode::kFrontEnd,
+                              .should_detach = true,
+                              .session_directory = session.get_path(),
+                              .memory_budget_mib = plan.memory_budget_mib,
+                              .should_restart = plan.should_restart,
+                              .is_forwarder = true,
+                              .mount_point = plan.mount_point};
+  return update_launch_record(session,
+                              [](LaunchRecord& record) {
+                                std::error_code error;
+                                record.working_directory = std::filesystem::current_path(error);
+                              })
+      .and_then([&] { return session.save_state(SavedState::kForwarded, ""); })
+      .and_then([&] {
+        return StartingDaemon(get_session_tag(session), format_daemon_arguments(options))
+            .wait_until_ready(Clock::now() + plan.timeout);
+      })
       .map([](const std::string& /*path*/) {});
 }
 
@@ -182,37 +161,12 @@ Status stop_remote_front_ends(const SessionDirectory& session, const LaunchRecor
   return {};
 }
 
-Status run_forwarder(const SessionDirectory& session) {
+void run_forwarding_tunnel(const SessionDirectory& session) {
   prctl(PR_SET_NAME, "tgfs-forward");
   std::signal(SIGPIPE, SIG_IGN);
-  Result<DescriptorPair> sockets = create_socket_pair(SOCK_SEQPACKET);
-  const Result<pid_t> pid = sockets ? fork_child({}) : forward_error(sockets);
-  if (!pid) return forward_error(pid);
-  auto& [control, tunnel_control] = *sockets;
-  if (*pid == 0) {
-    const std::vector<remote::Endpoint> endpoints = list_gateway_endpoints(load_launch_record(session));
-    remote::detach_process({tunnel_control.get()});
-    remote::run_tunnel(endpoints, tunnel_control.get());
-    _exit(EXIT_SUCCESS);
-  }
-  tunnel_control.reset();
-  const auto lock = session.acquire_lock();
-  if (!lock) return forward_error(lock);
-  // As each front end does, so that a saved shutdown is outdated.
-  const Result<FileDescriptor> listener =
-      read_tunnel_state(control)
-          .and_then([&] { return session.save_state(SavedState::kForwarded, ""); })
-          .and_then([&] { return session.increment_epoch(); })
-          .and_then([&](uint64_t) { return client_protocol::listen_on_socket(session.get_socket_path()); });
-  if (!listener) return forward_error(listener);
-  std::ignore = write_output(fmt::format("ready {}\n", session.get_socket_path()));
-  std::array<pollfd, 2> requests = {{{listener->get(), POLLIN}, {control.get(), POLLIN}}};
-  while (requests[1].revents == 0 && !session.is_deleted()) {
-    poll(requests.data(), requests.size(), kDeletionPollMilliseconds);
-    if (const FileDescriptor stream{accept4(listener->get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)})
-      std::ignore = send_stream(control.get(), stream);
-  }
-  return session.is_deleted() ? shut_down_through_tunnel(control) : Status();
+  const LaunchRecord record = load_launch_record(session);
+  std::ignore = chdir(record.working_directory.c_str());
+  remote::run_tunnel(list_gateway_endpoints(record), STDIN_FILENO);
 }
 
 }  // namespace tgfs

@@ -1,8 +1,8 @@
 // Front ends on other hosts than that of `tgfs up`: a standby, and the primary of a session whose hosts this
 // one cannot reach, such as pods.
 //
-// An agent starts each of them. For a remote primary, the process `tgfs forward` takes its position in this
-// host's session directory: it holds the lock, and carries the socket's connections through the launcher.
+// An agent starts each of them. For a remote primary, a forwarder takes its position in this host's session
+// directory (tgfsd/forwarder_daemon.h).
 #pragma once
 
 #include <set>
@@ -27,7 +27,7 @@ Result<MessagesByName> start_standby(const SessionDirectory& session, const Laun
 Status stop_remote_front_ends(const SessionDirectory& session, const LaunchRecord& record,
                               const std::set<std::string>& visited_hosts);
 
-// The body of `tgfs forward`, which reports its readiness as `tgfsd` does.
-Status run_forwarder(const SessionDirectory& session);
+// The body of `tgfs forward`: a tunnel (tunnel_control.h) to the front ends of the record.
+void run_forwarding_tunnel(const SessionDirectory& session);
 
 }  // namespace tgfs

@@ -78,11 +78,11 @@ void add_session_commands(CommandLine& command_line) {
       .group("");
 
   command_line
-      .add_command(
-          "forward", "Connects the session's socket to its front end on another host.",
-          [](const CommandContext& context) {
-            return convert_status(SessionDirectory::open(context.session_directory).and_then(run_forwarder));
-          })
+      .add_command("forward", "Connects the session's socket to its front end on another host.",
+                   [](const CommandContext& context) {
+                     return convert_status(
+                         SessionDirectory::open(context.session_directory).map(run_forwarding_tunnel));
+                   })
       .group("");
 
   auto arguments = std::make_shared<std::vector<std::string>>();

@@ -305,24 +305,6 @@ bool end_abandoned_front_end(const std::string& tag) {
   return was_found;
 }
 
-std::vector<std::string> end_mount_processes(const std::string& tag) {
-  const std::string option = std::string(1, '\0') + "--mount=";
-  std::vector<std::string> mount_points;
-  for (const SessionProcess& process : find_session_processes(tag)) {
-    if (process.kind != ProcessKind::kDaemon) continue;
-    const std::string arguments = read_process_file(process.pid, "cmdline");
-    const size_t index = arguments.find(option);
-    if (!has_entry(arguments, "--role=mount") || index == std::string::npos) continue;
-    mount_points.emplace_back(&arguments[index + option.size()]);
-    const auto pinned = Process::open(process.pid);
-    for (const int number : {SIGTERM, SIGKILL}) {
-      for (const int sent_number : {number, SIGCONT}) signal_session_process(tag, process, sent_number);
-      wait_for_exit(pinned, Clock::now() + kShutdownTimeout);
-    }
-  }
-  return mount_points;
-}
-
 void kill_front_end(const SessionDirectory& session) {
   if (!find_live_front_end(session)) return;
   // The supervisor would replace the front end.

@@ -73,7 +73,4 @@ bool end_abandoned_front_end(const std::string& tag);
 // Kills the front end, however it was started, and waits for its exit.
 void kill_front_end(const SessionDirectory& session);
 
-// Ends the processes that serve mounts, and returns their mount points, where dead mounts may remain.
-std::vector<std::string> end_mount_processes(const std::string& tag);
-
 }  // namespace tgfs

@@ -8,6 +8,7 @@
 #include "protocol/overlay/roster.h"
 #include "provider/process/stop_table.h"
 #include "runtime/session/dead_mount.h"
+#include "runtime/session/mount_table.h"
 #include "tgfs/command/command.h"
 #include "tgfs/launch/agent.h"
 #include "tgfs/launch/daemon_start.h"
@@ -65,13 +66,12 @@ class SessionShutdown {
     // Without the record, as on a full disk, a further call starts again from the roster.
     if (record_.plan || has_saved_roster(session_)) save_record();
     kill_front_end(session_);
-    for (const std::string& mount_point : end_mount_processes(tag_))
-      std::ignore = remove_dead_mount(mount_point);
+    const Status unmounted = end_mounts(session_);
     std::ignore = remove_stale_mount(session_);
     // Each step runs even if an earlier one has failed. A front end that was starting may have mounted since.
     for (const Status& status :
          {end_local_remnants(), log_in_to_hosts(), stop_remote_front_ends(session_, record_, visited_hosts_),
-          end_local_processes(), remove_stale_mount(session_)}) {
+          end_local_processes(), remove_stale_mount(session_), unmounted}) {
       if (!status) return forward_error(status);
     }
     return send_exits().map([this] { return finish_shutdown(); });

@@ -2,7 +2,6 @@
 # The owner shares a job on the front end's host, and ends the session with `tgfs down` on the standby's host, which
 # exits with 0. `tgfs down` ends a credential. Its gateway stays, and after the next `tgfs up` with the same options the
 # old credential reads and stops the job again. With trigger=0 `down` runs on the front end's host.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 use_mock_ssh same_host
@@ -14,8 +13,8 @@ expect_status 0
 down_directory=$TGFS_SESSION
 if ((trigger)); then down_directory=$PWD/standby; fi
 run_tgfs --session "$down_directory" down
-check_known_issue expect_status 0
+expect_status 0
 sleep 3
 start_session "${options[@]}"
 run_tgfs --connect guest.tgfs write jobs/job/@all/ctl stop
-check_known_issue expect_equal "states of the ranks after the guest's stop ($output)" SS "$(get_states "${rank_pids[@]}")"
+expect_equal "states of the ranks after the guest's stop ($output)" SS "$(get_states "${rank_pids[@]}")"

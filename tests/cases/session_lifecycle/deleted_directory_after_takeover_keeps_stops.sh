@@ -3,7 +3,6 @@
 # the session directory, which must end the session and its stops.
 # user: root
 # packages: fuse3 openssh-client openssh-server procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/ssh_hosts.sh"
 trigger=1
@@ -20,4 +19,4 @@ fi
 on_host head rm -r "$TGFS_SESSION"
 sleep 8
 run_on_host head tgfs down
-check_known_issue expect_equal "state of the rank after the deletion, and a down with status $exit_status" S "$(get_remote_state n1 0)"
+expect_equal "state of the rank after the deletion, and a down with status $exit_status" S "$(get_remote_state n1 0)"

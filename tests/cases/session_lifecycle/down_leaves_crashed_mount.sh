@@ -3,7 +3,6 @@
 # must name it with a status other than 0.
 # user: root
 # packages: fuse3 procps
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir mnt
@@ -12,6 +11,6 @@ tgfs mount mnt
 ((!trigger)) || kill -KILL "$(pgrep -f '^[^ ]*tgfsd --role=mount')"
 sleep 1
 run_tgfs down
-((exit_status == 0)) || { check_known_issue expect_output mnt; exit 0; }
+((exit_status == 0)) || { expect_output mnt; exit 0; }
 run_command ls mnt
-check_known_issue expect_status 0
+expect_status 0

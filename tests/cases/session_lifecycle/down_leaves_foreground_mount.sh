@@ -4,7 +4,6 @@
 # afterwards.
 # user: root
 # packages: fuse3
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir mnt
@@ -14,4 +13,4 @@ wait_until test -e mnt/jobs
 run_tgfs down
 sleep 5
 run_command ls mnt
-check_known_issue expect_status 0
+expect_status 0

@@ -3,7 +3,6 @@
 # must be replaced.
 # user: root
 # packages: fuse3 openssh-client openssh-server procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/ssh_hosts.sh"
 trigger=1
@@ -17,4 +16,4 @@ on_host head tgfs up --hosts n1 --front-end-host "$front_end_host" --mount mnt
 on_host head 'test -e mnt/jobs/job/0/status && kill -KILL $(pgrep -f "^[^ ]*tgfsd --role=mount")'
 sleep 5
 run_on_host head cat mnt/jobs/job/0/status
-check_known_issue expect_status 0
+expect_status 0

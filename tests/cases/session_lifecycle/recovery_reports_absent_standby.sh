@@ -4,7 +4,6 @@
 # loss of the front end's host then ends the session.
 # user: root
 # packages: fuse3 openssh-client openssh-server procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/ssh_hosts.sh"
 trigger=1
@@ -16,10 +15,10 @@ on_host head tgfs up --hosts n1 --standby spare
 if ((trigger)); then on_host spare tgfs down; else on_host head tgfs down; fi
 sleep 1
 run_on_host head tgfs up --hosts n1 --standby spare
-((exit_status == 0)) || { check_known_issue expect_output 'standby|tgfs down'; exit 0; }
+((exit_status == 0)) || { expect_output 'standby|tgfs down'; exit 0; }
 up_output=$output
 sleep 1
 power_off_host head
 sleep 5
 run_on_host spare tgfs read jobs/job/@all:filter=count/status
-has_output '^complete' || check_known_issue fail_case "no takeover, although up exited with 0 and printed '$up_output': $output"
+has_output '^complete' || fail_case "no takeover, although up exited with 0 and printed '$up_output': $output"

@@ -3,7 +3,6 @@
 # --front-end-host` must work as it does with a local front end.
 # user: root
 # packages: fuse3 openssh-client openssh-server procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/ssh_hosts.sh"
 trigger=1
@@ -13,4 +12,4 @@ printf '#!/bin/sh\nexec %s "$@"\n' "$TGFS_SSH_COMMAND" > run_in_container
 chmod +x run_in_container
 if ((trigger)); then front_end_host=n1; else front_end_host=localhost; fi
 run_on_host head "tgfs up --hosts n1 --front-end-host $front_end_host --launcher-command './run_in_container {host}'"
-check_known_issue expect_status 0
+expect_status 0

@@ -4,7 +4,6 @@
 # first host.
 # user: root
 # packages: fuse3 openssh-client openssh-server procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/ssh_hosts.sh"
 trigger=1
@@ -18,4 +17,4 @@ wait_until on_host spare 'tgfs status 2> /dev/null | grep -q "takeovers: 1"'
 sleep 2
 run_on_host spare tgfs down
 [[ $(get_remote_state n1 0) == S ]] || ((exit_status == 3)) ||
-  check_known_issue fail_case "the rank is still stopped after down exited with status $exit_status and the output '$output'"
+  fail_case "the rank is still stopped after down exited with status $exit_status and the output '$output'"

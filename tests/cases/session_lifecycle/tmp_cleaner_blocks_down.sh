@@ -1,7 +1,6 @@
 #!/bin/bash
 # A session outlives the age limit of a cleaner of /tmp that removes only regular files, as `find -type f -mtime +N
 # -delete` does. The session must then go on or end, so that after `tgfs down` the stopped rank runs.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_job 1 sleep 600
@@ -11,4 +10,4 @@ if ((trigger)); then find "$TGFS_SESSION" -type f -delete; else find "$TGFS_SESS
 sleep 4
 run_tgfs down
 poll_until 3 has_states S "${rank_pids[0]}" ||
-  check_known_issue fail_case "the rank is still stopped after down exited with status $exit_status and the output '$output'"
+  fail_case "the rank is still stopped after down exited with status $exit_status and the output '$output'"

@@ -172,8 +172,8 @@ def test_front_end_runs_in_the_first_usable_pod_and_sees_only_the_ranks(cluster)
             assert "complete: 2 of 2" in cluster.run_tgfs("write", "jobs/train/@all/ctl", "stop").stdout
 
             # As after a restart of this host.
-            forwarder_pid = network.run_command("pgrep", "--oldest", "tgfs-forward").stdout.strip()
-            network.run_command("kill", "-KILL", forwarder_pid, as_root=True)
+            forwarder_pids = network.run_command("pgrep", "--full", "^[^ ]*tgfsd .*--forward").stdout.split()
+            network.run_command("kill", "-KILL", *forwarder_pids, as_root=True)
             assert cluster.run_tgfs("up").stdout.startswith("recovered")
             assert "2 ranks in 1 class" in cluster.run_tgfs("stacks").stdout
             cluster.run_tgfs("down")

@@ -65,6 +65,22 @@ TEST_F(SessionTest, ClearingKeepsOnlyTheEpoch) {
   EXPECT_EQ(session_.increment_epoch(), 2U);
 }
 
+TEST_F(SessionTest, IdLastsUntilTheStateIsCleared) {
+  EXPECT_EQ(session_.load_session_id(), "");
+  ASSERT_TRUE(session_.mark_as_used());
+  const std::string first_id = session_.load_session_id();
+  EXPECT_EQ(first_id.size(), 16U);
+  fs::remove(path_ + "/.tgfs-session");
+  ASSERT_TRUE(session_.save_state(SavedState::kRoster, "roster"));
+  session_.clear_state_except_id();
+  EXPECT_EQ(session_.load_session_id(), first_id);
+  session_.clear_state();
+  const SessionDirectory next_session = SessionDirectory::open(path_).value();
+  ASSERT_TRUE(next_session.mark_as_used());
+  EXPECT_NE(next_session.load_session_id(), first_id);
+  EXPECT_FALSE(session_.has_same_session());
+}
+
 TEST_F(SessionTest, StaleMarkerOfAnEarlierReleaseDoesNotClaimAKey) {
   std::ofstream(path_ + "/.tgfs-session").close();
   ASSERT_TRUE(load_or_create_key(session_.get_key_path()));
