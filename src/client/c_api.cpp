@@ -31,6 +31,7 @@ tgfs_session* tgfs_connect(const char* session_directory) {
 }
 
 void tgfs_disconnect(tgfs_session* session) {
+  const tgfs::CancellationGuard guard;
   if (session != nullptr) session->connection->close();
   delete session;
 }

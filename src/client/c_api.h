@@ -1,6 +1,7 @@
 // What the implementation files of <tgfs/tgfs.h> share.
 #pragma once
 
+#include <pthread.h>
 #include <tgfs/tgfs.h>
 
 #include "client/connection.h"
@@ -32,10 +33,23 @@ inline tl::unexpected<Error> get_last_error() {
   return tl::unexpected(Error{errno, tgfs_get_error_message()});
 }
 
+// No call is a cancellation point: the unwinding would leave a pending call with its caller's buffers.
+class CancellationGuard {
+ public:
+  CancellationGuard() { ::pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &previous_state_); }
+  CancellationGuard(const CancellationGuard&) = delete;
+  CancellationGuard& operator=(const CancellationGuard&) = delete;
+  ~CancellationGuard() { ::pthread_setcancelstate(previous_state_, nullptr); }
+
+ private:
+  int previous_state_ = PTHREAD_CANCEL_ENABLE;
+};
+
 // The boundary of a C function. Returns the value of `function`, or `failure` with the last error set if it
 // returns an error, throws, or one of the `required` pointers is null.
 template <typename Value, typename Function>
 Value run_api_call(Value failure, std::initializer_list<const void*> required, Function function) {
+  const CancellationGuard guard;
   try {
     const bool has_null = std::find(required.begin(), required.end(), nullptr) != required.end();
     const Result<Value> result =

@@ -171,8 +171,8 @@ const char* tgfs_get_report() { return last_report.c_str(); }
 
 char* tgfs_create_group(tgfs_session* session, const char* selection) {
   return run_api_call<char*>(nullptr, {session, selection}, [&]() -> Result<char*> {
-    const auto group =
-        session->connection->send_request(protocol::TemporaryGroupRequest{}, protocol::get_path_timeout(""));
+    const auto group = session->connection->send_request(protocol::TemporaryGroupRequest{},
+                                                         protocol::get_path_timeout(selection));
     if (!group) return forward_error(group);
     session->connection->run_task([&](protocol::Channel& channel) {
       session->temporary_groups[*group] =
@@ -180,7 +180,8 @@ char* tgfs_create_group(tgfs_session* session, const char* selection) {
     });
     const tgfs::Status status = write_selection(session, *group, std::string(selection) + '\n');
     if (status) return tgfs::duplicate_string(*group);
-    tgfs_rmdir(session, group->c_str());
+    if (status.error().code != ETIMEDOUT) tgfs_rmdir(session, group->c_str());
+    release_temporary_group(session, *group, /*needs_removal=*/true);
     return forward_error(status);
   });
 }

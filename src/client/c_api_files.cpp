@@ -80,6 +80,7 @@ bool tgfs_is_complete(const tgfs_file* file) { return file != nullptr && file->r
 
 int tgfs_discard(tgfs_file* file) {
   if (file != nullptr && file->remote->has_changed()) return tgfs_close(file);
+  const tgfs::CancellationGuard guard;
   delete file;
   return 0;
 }

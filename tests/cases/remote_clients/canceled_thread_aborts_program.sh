@@ -1,7 +1,6 @@
 #!/bin/bash
 # A C tool ends its reader of `events` with pthread_cancel, since no signal ends a call. Threads may share a session,
 # and each later call returns within its timeout. The program aborts. With trigger=0 the thread is left alone.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 start_session --simulate 1 --ranks-per-node 2
@@ -33,5 +32,5 @@ int main(int argument_count, char** arguments) {
 }
 END
 run_command ./tool "$trigger"
-check_known_issue expect_status 0
-check_known_issue expect_output '^stat: 0'
+expect_status 0
+expect_output '^stat: 0'

@@ -2,7 +2,6 @@
 # The front end is paused, and a program calls tgfs_create_group with `timeout=200ms`. One deadline covers all of a
 # call, which returns at most 250 ms later. This call blocks for 5.25 s. With trigger=0 the program opens a file of the
 # same selection.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 start_session --simulate 1 --ranks-per-node 2 --no-restart
@@ -17,5 +16,5 @@ try:
         session.open("jobs/sim/@all/stack", timeout="200ms")
 except TimeoutError:
     print(int(1000 * (time.monotonic() - start_time)))' "$trigger"
-check_known_issue expect_output '^[0-9]+$'
-check_known_issue expect_at_most 'duration in ms' 1000 "$output"
+expect_output '^[0-9]+$'
+expect_at_most 'duration in ms' 1000 "$output"
