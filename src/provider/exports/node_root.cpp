@@ -2,6 +2,7 @@
 
 #include "base/common/event_log.h"
 #include "base/common/file_descriptor.h"
+#include "base/common/pinned_job.h"
 #include "provider/entry/basic_entries.h"
 #include "provider/entry/composition.h"
 #include "provider/exports/exported_entries.h"
@@ -45,12 +46,37 @@ class NodeDirectory final : public Directory {
   const EntryPointer links_;
 };
 
+// `jobs/`, which also resolves the names of PinnedJob.
+class JobsDirectory final : public Directory {
+ public:
+  explicit JobsDirectory(EntryPointer jobs) : jobs_(std::move(jobs)) {}
+
+  Result<EntryPointer> find_child(std::string_view name, Blocking blocking) override {
+    Result<EntryPointer> child = jobs_->find_child(name, blocking);
+    const std::optional<PinnedJob> pinned = child ? std::nullopt : PinnedJob::parse(name);
+    if (!pinned) return child;
+    child = jobs_->find_child(pinned->name, blocking);
+    const auto job = child.and_then([&](const auto& entry) { return entry->describe_job(blocking); });
+    // The message of ENOTUNIQ names other jobs.
+    if (!job && job.error().code != ENOTUNIQ) return forward_error(job);
+    if (job && *job && (*job)->name == pinned->name && (*job)->start_time_ms <= pinned->max_start_time_ms)
+      return child;
+    return make_not_found_error(pinned->name);
+  }
+  Result<std::vector<DirectoryEntry>> list_children(Blocking blocking) override {
+    return jobs_->list_children(blocking);
+  }
+
+ private:
+  const EntryPointer jobs_;
+};
+
 }  // namespace
 
 EntryPointer build_node_root(const std::string& node_name, ProcessProvider& provider,
                              std::span<const Export> exports, std::span<const View> views,
                              const std::string& log_directory) {
-  const EntryPointer jobs = select_provider_directory(provider, "jobs");
+  const EntryPointer jobs = std::make_shared<JobsDirectory>(select_provider_directory(provider, "jobs"));
   const EntryPointer node_tree =
       make_fixed_directory({{"jobs", jobs},
                             {"proc", select_provider_directory(provider, "proc")},

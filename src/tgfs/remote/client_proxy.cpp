@@ -38,18 +38,26 @@ class ClientProxy final : public StreamFilter {
 
   Status filter_requests(std::string_view bytes, Duration clock_offset, std::string& to_front_end,
                          std::string& to_client) override {
+    if (policy_ && !std::exchange(has_input_, true)) {
+      to_front_end += protocol::encode_frame(
+          protocol::RequestHeader{},
+          protocol::Request(protocol::UseCredentialRequest{policy_->get_credential_id()}));
+    }
     std::string_view rest = requests_.append(bytes);
-    while (const auto header = read_header<protocol::RequestHeader>(rest)) {
+    while (const auto header = read_header<protocol::RequestHeader>(rest = skip_refused_body(rest))) {
       if (header->version != protocol::kVersion) {
         to_client +=
             protocol::encode_frame(protocol::ResponseHeader{}, std::monostate{});  // Has the version.
         return make_error(EPROTONOSUPPORT, "the client has protocol version {}", header->version);
       }
-      if (header->body_size > (policy_ ? policy_->get_max_request_bytes() : protocol::kMaxRequestBytes)) {
-        refuse_request(protocol::kNoCall,
-                       {EFBIG, fmt::format("a request of {} bytes is too large", header->body_size)});
-        append_refusals(to_client);
-        return make_error(EFBIG, "the request is too large");
+      const uint64_t max_size = policy_ ? policy_->get_max_request_bytes() : protocol::kMaxRequestBytes;
+      if (header->body_size > max_size) {
+        refuse_request(header->call,
+                       {EFBIG, fmt::format("a request of this client takes at most {} bytes, got {}",
+                                           max_size, header->body_size)});
+        rest.remove_prefix(sizeof *header);
+        refused_body_size_ = header->body_size;
+        continue;
       }
       if (rest.size() < sizeof *header + header->body_size) break;
       forward_request(*header, rest.substr(sizeof *header, header->body_size), clock_offset, to_front_end);
@@ -91,8 +99,7 @@ class ClientProxy final : public StreamFilter {
                        std::string& to_front_end) {
     Result<protocol::Request> request = decode_value<protocol::Request>(body);
     if (request && policy_) request = policy_->admit_request(header.call, *request);
-    if (!request)
-      return header.call != protocol::kNoCall ? refuse_request(header.call, request.error()) : void();
+    if (!request) return refuse_request(header.call, request.error());
     remove_host_references(*request);
     // A policy counts the files of its own stream.
     if (auto* hello = std::get_if<protocol::HelloRequest>(&*request); hello != nullptr && policy_)
@@ -103,8 +110,13 @@ class ClientProxy final : public StreamFilter {
   }
 
   void refuse_request(protocol::CallId call, const Error& error) {
-    refusals_ += protocol::encode_frame(protocol::ResponseHeader{.call = call},
-                                        protocol::ReplyBody<protocol::EmptyReply>(error));
+    if (call != protocol::kNoCall) refusals_ += encode_refusal(call, error);
+  }
+
+  std::string_view skip_refused_body(std::string_view bytes) {
+    const size_t size = std::min<uint64_t>(bytes.size(), refused_body_size_);
+    refused_body_size_ -= size;
+    return bytes.substr(size);
   }
 
   // A refusal must not interrupt a payload.
@@ -117,12 +129,19 @@ class ClientProxy final : public StreamFilter {
   std::string responses_;  // The same.
   std::string refusals_;
   uint64_t missing_payload_size_ = 0;
+  uint64_t refused_body_size_ = 0;  // What is still to come.
+  bool has_input_ = false;
 };
 
 }  // namespace
 
 std::unique_ptr<StreamFilter> create_client_proxy(std::unique_ptr<RequestPolicy> policy) {
   return std::make_unique<ClientProxy>(std::move(policy));
+}
+
+std::string encode_refusal(protocol::CallId call, const Error& error) {
+  return protocol::encode_frame(protocol::ResponseHeader{.call = call},
+                                protocol::ReplyBody<protocol::EmptyReply>(error));
 }
 
 }  // namespace tgfs::remote

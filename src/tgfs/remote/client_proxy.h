@@ -10,4 +10,7 @@ namespace tgfs::remote {
 // and shared memory. A null `policy` admits every request.
 std::unique_ptr<StreamFilter> create_client_proxy(std::unique_ptr<RequestPolicy> policy);
 
+// Returns the response of a front end that refuses `call`, or with kNoCall the connection.
+std::string encode_refusal(client_protocol::CallId call, const Error& error);
+
 }  // namespace tgfs::remote

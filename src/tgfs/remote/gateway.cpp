@@ -51,9 +51,15 @@ void Gateway::handle_message(LinkEntry& entry, const LinkMessage& message) {
   tunnel.contact_time = Clock::now();
   if (const auto* data = std::get_if<StreamData>(&message);
       data != nullptr && data->stream > tunnel.last_stream_id) {
-    if (const Status status = start_stream(entry.tunnel_id, tunnel.last_stream_id = data->stream); !status) {
+    const Status status = start_stream(entry.tunnel_id, tunnel.last_stream_id = data->stream);
+    if (!status && status.error().code == ECONNREFUSED) {
       entry.link->send_message(Shutdown{status.error()});
       return remove_tunnel(entry);
+    }
+    // The other streams stay. The StreamSet lacks this one, and so resets it.
+    if (!status) {
+      const std::string refusal = encode_refusal(client_protocol::kNoCall, status.error());
+      entry.link->send_message(StreamData{.stream = data->stream, .bytes = refusal});
     }
   }
   if (!tunnel.streams->handle_message(message)) remove_link(entry);
@@ -80,26 +86,31 @@ Status Gateway::start_stream(uint64_t tunnel_id, StreamId id) {
   if (!socket && (socket.error().code == ENOENT || socket.error().code == ECONNREFUSED))
     return make_error(ECONNREFUSED, "the session has ended");
   if (!socket) return forward_error(socket);
-  tunnels_.at(tunnel_id).streams->add_stream(id, std::move(*socket),
-                                             create_client_proxy(config_.create_policy()));
+  tunnels_.at(tunnel_id).streams->add_stream(
+      id, std::move(*socket), create_client_proxy(config_.create_policy([this] { return evict_tunnel(); })));
   return {};
 }
 
 Status Gateway::make_room(uint64_t kept_tunnel_id) {
-  while (true) {
+  do {
     size_t stream_count = 0;
-    auto oldest = tunnels_.end();
-    for (auto item = tunnels_.begin(); item != tunnels_.end(); ++item) {
-      stream_count += std::max<size_t>(item->second.streams->size(), item->first == kept_tunnel_id ? 0 : 1);
-      if (std::ranges::count(links_, item->first, &LinkEntry::tunnel_id) == 0 &&
-          (oldest == tunnels_.end() || item->second.contact_time < oldest->second.contact_time))
-        oldest = item;
-    }
+    for (const auto& [id, tunnel] : tunnels_)
+      stream_count += std::max<size_t>(tunnel.streams->size(), id == kept_tunnel_id ? 0 : 1);
     if (stream_count < config_.max_stream_count) return {};
-    if (oldest == tunnels_.end())
-      return make_error(EBUSY, "a credential has at most {} connections", config_.max_stream_count);
-    tunnels_.erase(oldest);
+  } while (evict_tunnel());
+  return make_error(EBUSY, "a credential has at most {} connections", config_.max_stream_count);
+}
+
+bool Gateway::evict_tunnel() {
+  auto oldest = tunnels_.end();
+  for (auto item = tunnels_.begin(); item != tunnels_.end(); ++item) {
+    if (std::ranges::count(links_, item->first, &LinkEntry::tunnel_id) == 0 &&
+        (oldest == tunnels_.end() || item->second.contact_time < oldest->second.contact_time))
+      oldest = item;
   }
+  if (oldest == tunnels_.end()) return false;
+  tunnels_.erase(oldest);
+  return true;
 }
 
 void Gateway::remove_link(const LinkEntry& entry) {

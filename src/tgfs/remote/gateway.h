@@ -13,7 +13,7 @@ namespace tgfs::remote {
 struct GatewayConfig {
   std::string socket_path;  // Of the front end.
   // Returns the policy of a new stream, or null.
-  std::function<std::unique_ptr<RequestPolicy>()> create_policy = [] { return nullptr; };
+  PolicyFactory create_policy = [](const ClientEvictor& /*evict_client*/) { return nullptr; };
   // Runs before each input of a link, and periodically. An error ends the gateway, and goes to the clients.
   std::function<Status()> check_validity = [] { return Status(); };
   size_t max_stream_count = SIZE_MAX;  // Also limits the links and the tunnels.
@@ -46,6 +46,7 @@ class Gateway {
   Status start_stream(uint64_t tunnel_id, StreamId id);
   // Removes the tunnels without a link, oldest first, until one more stream and tunnel fit.
   Status make_room(uint64_t kept_tunnel_id);
+  bool evict_tunnel();  // See ClientEvictor.
   void remove_link(const LinkEntry& entry);
   void remove_tunnel(LinkEntry& entry);
   bool end_if_invalid();

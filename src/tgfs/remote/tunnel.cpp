@@ -3,10 +3,8 @@
 #include <algorithm>
 #include <list>
 
-#include "runtime/client_protocol/frame.h"
-#include "runtime/client_protocol/messages.h"
 #include "runtime/session_connector/tunnel_control.h"
-#include "tgfs/remote/stream_set.h"
+#include "tgfs/remote/client_proxy.h"
 
 namespace tgfs::remote {
 namespace {
@@ -74,10 +72,7 @@ class Tunnel {
       streams_.add_stream(++last_stream_id_, std::move(*socket));
       return streams_.send_pending_messages();
     }
-    // As a front end that refuses a connection.
-    const std::string frame =
-        client_protocol::encode_frame(client_protocol::ResponseHeader{},
-                                      client_protocol::ReplyBody<client_protocol::EmptyReply>(*end_cause_));
+    const std::string frame = encode_refusal(client_protocol::kNoCall, *end_cause_);
     std::ignore = ::write(socket->get(), frame.data(), frame.size());
   }
 

@@ -1,5 +1,7 @@
 #include "tgfs/share/grant.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 #include <array>
 
@@ -17,17 +19,18 @@ struct FileClass {
 constexpr std::string_view kStackFiles =
     "stack stack_source native_stack native_stack_source thread_stacks thread_stacks_source "
     "native_thread_stacks native_thread_stacks_source threads/*/stack threads/*/stack_source "
-    "threads/*/native_stack threads/*/native_stack_source profile maps";
+    "threads/*/native_stack threads/*/native_stack_source profile";
 
 constexpr std::array<FileClass, 7> kFileClasses = {{
     {"", kStackFiles},
-    {"", "status threads/*/status memory limits affinity gpu events"},
+    {"", "status threads/*/status gpu events"},
     {"", "evidence wait progress communication nccl_id"},
-    {"control", "ctl gpu_stack"},  // A read of `gpu_stack` stops the rank for seconds.
+    // A read of `gpu_stack` stops the rank for seconds, and one of `nccl_status` can crash it.
+    {"control", "ctl gpu_stack nccl_status"},
     {"variables",
      "variables registers globals/* values/* summaries/* threads/*/variables threads/*/registers "
      "threads/*/values/* threads/*/summaries/*"},
-    {"environment", "environment cmdline descriptors"},
+    {"environment", "environment cmdline descriptors maps memory limits affinity"},
     {"memory", "core"},
 }};
 constexpr std::string_view kWritableFile = "ctl";
@@ -39,7 +42,7 @@ constexpr std::string_view kOptions =
     "library_frames";
 // A plug-in is the code of the session's user.
 constexpr std::string_view kFilters =
-    "classes tree threads grep concat count sum min max stats histogram top profile";
+    "classes digest tree threads grep concat count sum min max stats histogram top profile";
 
 constexpr std::string_view kPartialEntry = "/@:partial";
 
@@ -97,10 +100,10 @@ std::vector<std::string> list_permissions() {
   return names;
 }
 
-Grant::Grant(std::string job, const std::set<std::string>& permissions, const std::set<std::string>& exports)
+Grant::Grant(PinnedJob job, const std::set<std::string>& permissions, const std::set<std::string>& exports)
     : job_(std::move(job)) {
   for (std::vector<std::string> directory :
-       {std::vector<std::string>{"jobs", job_, "*"}, {"nodes", "*", "jobs", job_, "*"}}) {
+       {std::vector<std::string>{"jobs", job_.name, "*"}, {"nodes", "*", "jobs", job_.name, "*"}}) {
     add_process_rules(directory, permissions);
     directory.insert(directory.end(), {"children", "*"});
     add_process_rules(directory, permissions);
@@ -141,7 +144,7 @@ Status Grant::check_path(std::string_view text, bool needs_file, bool is_write) 
     if (rule.is_granted) return check_options(text, path->options);
     hint = fmt::format("; that needs `tgfs share --allow {}`", rule.permission);
   }
-  return make_error(EACCES, "the credential for the job '{}' does not allow {} '{:.200}'{}", job_,
+  return make_error(EACCES, "the credential for the job '{}' does not allow {} '{:.200}'{}", job_.name,
                     is_write ? "a write to" : "access to", format_components(*path), hint);
 }
 
@@ -162,12 +165,27 @@ Result<std::string> Grant::check_open(std::string_view path, bool is_write) cons
 }
 
 Status Grant::check_selection(std::string_view line) const {
-  const std::string prefix = fmt::format("jobs/{}/@", job_);
+  const std::string prefix = fmt::format("jobs/{}/@", job_.name);
   if (line.starts_with(prefix) && line.find_first_of("/\r\n", prefix.size()) == line.size() - 1 &&
       line.ends_with('\n'))
     return check_lookup(line.substr(0, line.size() - 1));
   return make_error(EACCES, "the credential allows only a selection {}SET, got {:?}", prefix,
                     line.substr(0, 200));
+}
+
+std::string Grant::pin_job(std::string_view path) const {
+  std::vector<std::string_view> names = split_fields(path, '/');
+  std::erase_if(names,
+                [](std::string_view name) { return name.empty() || name == "."; });  // As `parse_path`.
+  const size_t index = !names.empty() && names.front() == "nodes" ? 3 : 1;
+  std::string pinned_path(path);
+  if (index < names.size() && names[index - 1] == "jobs" && names[index] == job_.name)
+    pinned_path.replace(names[index].data() - path.data(), names[index].size(), job_.to_string());
+  return pinned_path;
+}
+
+std::string Grant::unpin_job(std::string_view text) const {
+  return absl::StrReplaceAll({text.data(), text.size()}, {{job_.to_string(), job_.name}});
 }
 
 Listing Grant::filter_listing(std::string_view directory, Listing listing) const {

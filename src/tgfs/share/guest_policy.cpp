@@ -48,24 +48,31 @@ auto make_reply_filter(Function change) {
 }
 
 struct SharedState {
+  uint64_t credential_id = 0;
   Grant grant;
   size_t file_count = 0;
   size_t call_count = 0;
   uint64_t ticket_count = 0;
   // The temporary groups, each of which ends with the stream that has created it, and counts as a file.
   std::map<std::string, const void*, std::less<>> group_owners;
-  std::deque<GuestFile> restorable_files;  // Of the latest streams that have ended.
+  std::deque<GuestFile> restorable_files;    // Of the latest streams that have ended.
+  std::deque<std::string> claimable_groups;  // The same. No other group ever gets their names.
 };
 
 class GuestPolicy final : public remote::RequestPolicy {
  public:
-  explicit GuestPolicy(std::shared_ptr<SharedState> state) : state_(std::move(state)) {}
+  GuestPolicy(std::shared_ptr<SharedState> state, remote::ClientEvictor evict_client)
+      : state_(std::move(state)), evict_client_(std::move(evict_client)) {}
   GuestPolicy(const GuestPolicy&) = delete;
   GuestPolicy& operator=(const GuestPolicy&) = delete;
 
   ~GuestPolicy() override {
     state_->call_count -= calls_.size();
     state_->file_count -= files_.size() + group_count_;
+    for (const auto& [path, owner] : state_->group_owners) {
+      if (owner == this) state_->claimable_groups.push_back(path);
+    }
+    while (state_->claimable_groups.size() > 2 * kMaxGuestFileCount) state_->claimable_groups.pop_front();
     std::erase_if(state_->group_owners, [this](const auto& group) { return group.second == this; });
     std::deque<GuestFile>& restorable = state_->restorable_files;
     for (auto& [id, file] : files_) {
@@ -76,6 +83,7 @@ class GuestPolicy final : public remote::RequestPolicy {
     while (restorable.size() > 2 * kMaxGuestFileCount) restorable.pop_front();
   }
 
+  uint64_t get_credential_id() const override { return state_->credential_id; }
   uint64_t get_max_request_bytes() const override { return kMaxRequestBytes; }
 
   Result<protocol::Request> admit_request(protocol::CallId id, const protocol::Request& request) override {
@@ -86,6 +94,12 @@ class GuestPolicy final : public remote::RequestPolicy {
     const auto call = calls_.extract(id);
     if (call.empty()) return body;  // The refusal of the connection, or a barrier.
     --state_->call_count;
+    if (auto reply = decode_value<protocol::ReplyBody<protocol::EmptyReply>>(body);
+        reply && reply->index() == 0) {
+      std::string& message = std::get<Error>(*reply).message;
+      message = state_->grant.unpin_job(message);
+      body = encode_value(*reply);
+    }
     return call.mapped().filter ? call.mapped().filter(body) : body;
   }
 
@@ -97,7 +111,7 @@ class GuestPolicy final : public remote::RequestPolicy {
     if (kHasReply == (id == protocol::kNoCall) || id == protocol::kBarrierCall || calls_.contains(id))
       return make_error(EINVAL, "the call ID {} is not valid for this request", id);
     const bool is_first_request = !std::exchange(has_request_, true);
-    if (kHasReply && state_->call_count >= kMaxGuestCallCount && !is_first_request)
+    if (kHasReply && !is_first_request && !make_room(state_->call_count, kMaxGuestCallCount))
       return make_error(EBUSY, "a credential has at most {} pending calls", kMaxGuestCallCount);
     PendingCall call;
     if constexpr (requires { message.file; }) {
@@ -126,7 +140,7 @@ class GuestPolicy final : public remote::RequestPolicy {
   }
 
   Status check_request(protocol::StatRequest& request, PendingCall& /*call*/) {
-    return state_->grant.check_lookup(get_job_path(request.path));
+    return check_lookup(request.path);
   }
 
   Status check_request(protocol::ListRequest& request, PendingCall& call) {
@@ -134,8 +148,14 @@ class GuestPolicy final : public remote::RequestPolicy {
         [this, path = get_job_path(request.path)](auto& reply) {
           reply.listing = state_->grant.filter_listing(path, std::move(reply.listing));
         });
-    return state_->grant.check_lookup(get_job_path(request.path));
+    return check_lookup(request.path);
   }
+
+  Status check_lookup(std::string_view& path) {
+    return state_->grant.check_lookup(get_job_path(path)).map([&] { pin_job(path); });
+  }
+
+  void pin_job(std::string_view& text) { text = pinned_text_ = state_->grant.pin_job(text); }
 
   Status check_request(protocol::GuessJobsRequest& /*request*/, PendingCall& call) {
     call.filter = make_reply_filter<protocol::ListRequest::Reply>([this](auto& reply) {
@@ -163,7 +183,8 @@ class GuestPolicy final : public remote::RequestPolicy {
                   });
     if (!path) return forward_error(path);
     const protocol::FileId id = request.new_file;
-    if (Status status = add_file(id, {std::move(*path), request.flags, is_write, is_selection}); !status)
+    if (Status status = add_file(id, {state_->grant.pin_job(*path), request.flags, is_write, is_selection});
+        !status)
       return status;
     request.path = files_.at(id).path;
     request.client_id = 0;  // The credential has one turn in the queues.
@@ -180,8 +201,9 @@ class GuestPolicy final : public remote::RequestPolicy {
     std::deque<GuestFile>& restorable = state_->restorable_files;
     const auto found = std::ranges::find(restorable, request.checkpoint, &GuestFile::ticket);
     if (found == restorable.end()) return make_error(ESTALE, "the file was not opened with this credential");
-    if (Status status = add_file(request.new_file, *found); !status) return status;
+    GuestFile restored = std::move(*found);
     restorable.erase(found);
+    if (Status status = add_file(request.new_file, std::move(restored)); !status) return status;
     const GuestFile& file = files_.at(request.new_file);
     request = {.new_file = request.new_file,
                .path = file.path,
@@ -195,11 +217,15 @@ class GuestPolicy final : public remote::RequestPolicy {
 
   Status check_request(protocol::ChangeRequest& request, PendingCall& call) {
     if (!files_.at(request.file).is_writable) return make_error(EBADF, "the file is not open for writing");
+    uint64_t max_size = UINT64_MAX;
     if (files_.at(request.file).is_selection && request.kind == protocol::ChangeKind::kWrite) {
       if (Status status = state_->grant.check_selection(request.data); !status) return status;
+      max_size = request.data.size();
+      pin_job(request.data);
     }
     call.filter =
-        make_reply_filter<protocol::ChangeRequest::Reply>([this, id = request.file](const auto& reply) {
+        make_reply_filter<protocol::ChangeRequest::Reply>([this, id = request.file, max_size](auto& reply) {
+          reply.size = std::min(reply.size, max_size);
           if (files_.contains(id)) files_.at(id).opened.traits = reply.traits;
         });
     return {};
@@ -225,6 +251,15 @@ class GuestPolicy final : public remote::RequestPolicy {
       return std::string(body);
     };
     return {};
+  }
+
+  Status check_request(protocol::ClaimGroupRequest& request, PendingCall& /*call*/) {
+    if (std::erase(state_->claimable_groups, request.path) == 0)
+      return make_error(EACCES, "the group was not created with this credential");
+    return count_new_file().map([&] {
+      ++group_count_;
+      state_->group_owners.emplace(request.path, this);
+    });
   }
 
   Status check_request(protocol::RemoveDirectoryRequest& request, PendingCall& call) {
@@ -255,8 +290,14 @@ class GuestPolicy final : public remote::RequestPolicy {
     return (group.empty() ? "" : get_job_directory()) + std::string(path.substr(group.size()));
   }
 
+  // A client without a link may be dead, and gives way. Its end lowers `count`.
+  bool make_room(const size_t& count, size_t max_count) const {
+    while (count >= max_count && evict_client_()) continue;
+    return count < max_count;
+  }
+
   Status count_new_file() {
-    if (state_->file_count >= kMaxGuestFileCount)
+    if (!make_room(state_->file_count, kMaxGuestFileCount))
       return make_error(EMFILE, "a credential has at most {} open files and groups", kMaxGuestFileCount);
     ++state_->file_count;
     return {};
@@ -285,6 +326,8 @@ class GuestPolicy final : public remote::RequestPolicy {
   }
 
   std::shared_ptr<SharedState> state_;
+  remote::ClientEvictor evict_client_;
+  std::string pinned_text_;  // Of the latest request.
   std::map<protocol::FileId, GuestFile> files_;
   std::map<protocol::CallId, PendingCall> calls_;
   size_t group_count_ = 0;    // Includes those that are being created.
@@ -293,9 +336,10 @@ class GuestPolicy final : public remote::RequestPolicy {
 
 }  // namespace
 
-std::function<std::unique_ptr<remote::RequestPolicy>()> create_guest_policy_factory(Grant grant) {
-  return [state = std::make_shared<SharedState>(SharedState{std::move(grant)})] {
-    return std::make_unique<GuestPolicy>(state);
+remote::PolicyFactory create_guest_policy_factory(uint64_t credential_id, Grant grant) {
+  return [state = std::make_shared<SharedState>(SharedState{credential_id, std::move(grant)})](
+             remote::ClientEvictor evict_client) {
+    return std::make_unique<GuestPolicy>(state, std::move(evict_client));
   };
 }
 

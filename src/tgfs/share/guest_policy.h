@@ -2,8 +2,6 @@
 // refused.
 #pragma once
 
-#include <functional>
-
 #include "tgfs/remote/request_policy.h"
 #include "tgfs/share/grant.h"
 
@@ -15,6 +13,6 @@ inline constexpr size_t kMaxGuestFileCount = 16;
 inline constexpr size_t kMaxGuestCallCount = 32;
 
 // Each call of the result returns the policy of a new stream. They share the limits.
-std::function<std::unique_ptr<remote::RequestPolicy>()> create_guest_policy_factory(Grant grant);
+remote::PolicyFactory create_guest_policy_factory(uint64_t credential_id, Grant grant);
 
 }  // namespace tgfs::share

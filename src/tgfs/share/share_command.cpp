@@ -3,7 +3,9 @@
 #include <fmt/chrono.h>
 #include <sys/stat.h>
 
+#include <atomic>
 #include <filesystem>
+#include <thread>
 
 #include "base/common/child_process.h"
 #include "base/common/text_table.h"
@@ -17,12 +19,15 @@
 #include "tgfs/remote/credential.h"
 #include "tgfs/remote/gateway.h"
 #include "tgfs/share/guest_policy.h"
+#include "tgfs/share/session_credentials.h"
 #include "tgfs/share/share_record.h"
 
 namespace tgfs::share {
 namespace {
 
 using SystemClock = std::chrono::system_clock;
+
+constexpr Duration kRegistrationInterval = std::chrono::milliseconds(500);
 
 struct ShareOptions {
   std::string job;
@@ -45,13 +50,18 @@ struct Expiry {
 };
 
 struct GuestGateway {
-  std::string socket_path;
+  const SessionDirectory& session;
+  CredentialInfo credential;
   std::string record_path;
   FileDescriptor record;
   FileDescriptor listener;
   std::unique_ptr<TlsContext> tls_context;
   Expiry expiry;
 };
+
+std::string format_expiry(const CredentialInfo& credential) {
+  return fmt::format("{:%FT%TZ}", fmt::gmtime(credential.expiry_seconds));
+}
 
 // An alias could name another job later, and the guest's listing would lack it.
 Status check_listed_name(client::Session& session, const std::string& directory, const std::string& name,
@@ -98,20 +108,29 @@ Result<std::string> find_guest_address(const FileDescriptor& listener) {
 [[noreturn]] void serve_guests(const GuestGateway& state, Grant grant) {
   remote::detach_process({state.record.get(), state.listener.get()});
   const auto has_record = [&] { return is_same_file(state.record, AT_FDCWD, state.record_path.c_str()); };
+  std::atomic<bool> is_revoked = false;
+  const std::thread registration_thread([&] {
+    for (; !is_revoked; std::this_thread::sleep_for(kRegistrationInterval)) {
+      const Status status = register_credential(state.session, state.credential);
+      is_revoked = !status && status.error().code == EKEYREJECTED;
+    }
+  });
   const auto check_validity = [&]() -> Status {
     if (state.expiry.has_passed()) return make_error(EKEYREJECTED, "the credential has expired");
-    if (has_record()) return {};
+    if (has_record() && !is_revoked) return {};
     return make_error(EKEYREJECTED, "the credential was revoked, or its session has ended");
   };
   const std::unique_ptr<EventLoop> loop = create_event_loop();
-  remote::Gateway gateway(*loop, {.socket_path = state.socket_path,
-                                  .create_policy = create_guest_policy_factory(std::move(grant)),
-                                  .check_validity = check_validity,
-                                  .max_stream_count = kMaxGuestConnectionCount});
+  remote::Gateway gateway(
+      *loop, {.socket_path = state.session.get_socket_path(),
+              .create_policy = create_guest_policy_factory(state.credential.id, std::move(grant)),
+              .check_validity = check_validity,
+              .max_stream_count = kMaxGuestConnectionCount});
   const auto acceptor = create_acceptor(*loop, *state.tls_context, state.listener.get(), {},
                                         [&](TlsStream stream) { gateway.add_link(std::move(stream)); });
   loop->run();
   if (has_record()) ::unlink(state.record_path.c_str());
+  if (state.expiry.has_passed()) std::ignore = revoke_credential(state.session, state.credential);
   ::_exit(EXIT_SUCCESS);
 }
 
@@ -142,23 +161,32 @@ Status create_share(const SessionDirectory& session, ShareOptions options) {
   if (!tls_context) return forward_error(tls_context);
 
   const Expiry expiry{Clock::now() + options.lifetime, SystemClock::now() + options.lifetime};
-  const std::string expiry_text =
-      fmt::format("{:%FT%TZ}", fmt::gmtime(SystemClock::to_time_t(expiry.system_time)));
-  Result<FileDescriptor> record =
-      create_record(*directory, {options.name, options.job, expiry_text,
-                                 fmt::to_string(fmt::join(options.permissions, ",")),
-                                 fmt::to_string(fmt::join(options.exports, ",")), *address});
+  const CredentialInfo credential{remote::generate_id(),
+                                  options.name,
+                                  options.job,
+                                  SystemClock::to_time_t(expiry.system_time),
+                                  fmt::to_string(fmt::join(options.permissions, ",")),
+                                  fmt::to_string(fmt::join(options.exports, ",")),
+                                  *address,
+                                  get_record_location(session)};
+  const std::string expiry_text = format_expiry(credential);
+  const PinnedJob job{options.job, static_cast<uint64_t>(SystemClock::now().time_since_epoch() /
+                                                         std::chrono::milliseconds(1))};
+  Result<FileDescriptor> record = create_record(*directory, credential);
   if (!record) return forward_error(record);
   // After a failure, the record has no lock, and so does not count.
   const Result<pid_t> pid =
-      write_credential(options.output_path,
-                       remote::format_credential({*address, *secret, options.job, expiry_text}))
+      register_credential(session, credential)
+          .and_then([&] {
+            return write_credential(options.output_path,
+                                    remote::format_credential({*address, *secret, options.job, expiry_text}));
+          })
           .and_then([] { return fork_child({.has_own_session = true}); });
   if (!pid) return forward_error(pid);
   if (*pid == 0) {
-    serve_guests({session.get_socket_path(), get_record_path(*directory, options.name), std::move(*record),
+    serve_guests({session, credential, get_record_path(*directory, options.name), std::move(*record),
                   std::move(*listener), std::move(*tls_context), expiry},
-                 Grant(options.job, options.permissions, options.exports));
+                 Grant(job, options.permissions, options.exports));
   }
   print_diagnostic(fmt::format(
       "shared the job '{}' at {}{} until {}; end that with `tgfs share --revoke {}`", options.job, *address,
@@ -169,22 +197,30 @@ Status create_share(const SessionDirectory& session, ShareOptions options) {
 
 Status print_shares(const SessionDirectory& session) {
   TextTable rows = {{"NAME", "JOB", "EXPIRES", "ALLOW", "EXPORTS", "ADDRESS"}};
-  for (const ShareRecord& record : list_records(session.get_gateway_directory())) {
-    rows.push_back(
-        {record.name, record.job, record.expiry, record.permissions, record.exports, record.address});
+  const CredentialList list = list_credentials(session);
+  for (const CredentialInfo& credential : list.credentials) {
+    rows.push_back({credential.name, credential.job, format_expiry(credential), credential.permissions,
+                    credential.exports, credential.address});
     std::ranges::replace(rows.back(), std::string(), "-");
   }
-  return write_output(format_table(std::move(rows)));
+  return write_output(format_table(std::move(rows))).and_then([&] { return list.registry_status; });
 }
 
 Status revoke_shares(const SessionDirectory& session, const std::string& name) {
-  const std::string directory = session.get_gateway_directory();
-  if (name != "all") return check_share_name(name).and_then([&] { return remove_record(directory, name); });
-  for (const ShareRecord& record : list_records(directory)) {
-    if (Status status = remove_record(directory, record.name); !status && status.error().code != ENOENT)
-      return status;
+  const bool is_all = name == "all";
+  if (Status status = is_all ? Status() : check_share_name(name); !status) return status;
+  CredentialList list = list_credentials(session);
+  std::erase_if(list.credentials,
+                [&](const CredentialInfo& credential) { return !is_all && credential.name != name; });
+  Status result = is_all || list.credentials.empty() ? list.registry_status : Status();
+  if (result && !is_all && list.credentials.empty())
+    return make_error(ENOENT, "no valid credential has the name '{}'; see `tgfs share --list`", name);
+  for (const CredentialInfo& credential : list.credentials) {
+    if (const Status status = revoke_credential(session, credential); !status)
+      result = make_error(status.error().code, "cannot revoke '{}' of {}: {}", credential.name,
+                          credential.location, status.error().message);
   }
-  return {};
+  return result;
 }
 
 Result<ExitStatus> run_share(const CommandContext& context, const ShareOptions& options) {

@@ -6,7 +6,6 @@
 #include <filesystem>
 #include <thread>
 
-#include "base/common/lines.h"
 #include "base/common/time.h"
 
 namespace tgfs::share {
@@ -38,11 +37,9 @@ std::string get_record_path(const std::string& directory, const std::string& nam
 }
 
 // The record is complete and locked before it gets its name.
-Result<FileDescriptor> create_record(const std::string& directory, const ShareRecord& record) {
+Result<FileDescriptor> create_record(const std::string& directory, const CredentialInfo& record) {
   list_records(directory);
-  const std::string text =
-      fmt::format("job: {}\nexpires: {}\nallow: {}\nexports: {}\naddress: {}\n", record.job, record.expiry,
-                  record.permissions, record.exports, record.address);
+  const std::string text = encode_value(record);
   std::string temporary_path = directory + "/XXXXXX";
   FileDescriptor file(::mkostemp(temporary_path.data(), O_CLOEXEC));
   const std::string path = get_record_path(directory, record.name);
@@ -61,8 +58,8 @@ Result<FileDescriptor> create_record(const std::string& directory, const ShareRe
   return result;
 }
 
-std::vector<ShareRecord> list_records(const std::string& directory) {
-  std::vector<ShareRecord> records;
+std::vector<CredentialInfo> list_records(const std::string& directory) {
+  std::vector<CredentialInfo> records;
   std::error_code error;
   for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
     if (entry.path().extension() != kExtension) continue;
@@ -72,14 +69,9 @@ std::vector<ShareRecord> list_records(const std::string& directory) {
       ::unlink(entry.path().c_str());
       continue;
     }
-    const std::string text = read_file(entry.path()).value_or("");
-    const auto get_field = [&text](std::string_view name) {
-      return std::string(find_field(text, name).value_or(""));
-    };
-    records.push_back({entry.path().stem(), get_field("job"), get_field("expires"), get_field("allow"),
-                       get_field("exports"), get_field("address")});
+    const auto record = decode_value<CredentialInfo>(read_file(entry.path()).value_or(""));
+    records.push_back(record.value_or(CredentialInfo{.name = entry.path().stem()}));
   }
-  std::ranges::sort(records, {}, &ShareRecord::name);
   return records;
 }
 

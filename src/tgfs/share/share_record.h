@@ -5,27 +5,19 @@
 #include <string>
 #include <vector>
 
+#include "base/common/credential_info.h"
 #include "base/common/file_descriptor.h"
 
 namespace tgfs::share {
-
-struct ShareRecord {
-  std::string name;
-  std::string job;
-  std::string expiry;
-  std::string permissions;
-  std::string exports;
-  std::string address;
-};
 
 // Returns EINVAL unless `name` can be that of a record.
 Status check_share_name(const std::string& name);
 std::string get_record_path(const std::string& directory, const std::string& name);
 
 // Returns the locked file, or EEXIST if a credential has that name.
-Result<FileDescriptor> create_record(const std::string& directory, const ShareRecord& record);
-// Returns the records that have a gateway, by name, and removes the others.
-std::vector<ShareRecord> list_records(const std::string& directory);
+Result<FileDescriptor> create_record(const std::string& directory, const CredentialInfo& record);
+// Returns the records that have a gateway, and removes the others.
+std::vector<CredentialInfo> list_records(const std::string& directory);
 // From its return on, the credential starts no call. It waits briefly for the gateway's exit.
 Status remove_record(const std::string& directory, const std::string& name);
 

@@ -4,7 +4,6 @@
 # --rdzv-id. A credential allows only its job, or a later one of the same name. The guest's listing hides the new job,
 # but the old name is now its alias, so the guest reads its environment and can stop it. With trigger=0 the new job has
 # another port.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 # Usage: start_training [NAME=VALUE...]
@@ -20,4 +19,4 @@ start_training MASTER_PORT=$((trigger ? 29500 : 29501)) TORCHELASTIC_RUN_ID=priv
 wait_until has_job '*.private'
 run_tgfs --connect guest.tgfs ls jobs
 run_tgfs --connect guest.tgfs read jobs/torch-head-29500/@all:field=TOKEN/environment
-check_known_issue reject_output of_other_job
+reject_output of_other_job

@@ -3,7 +3,6 @@
 # refused, and changes nothing, and open files stay open. Instead the 17th connection succeeds, and the gateway drops
 # the other 16: the file gives ESTALE, and the `resume` through the group EACCES. With trigger=0 the program makes 16
 # connections.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 start_session --simulate 2 --ranks-per-node 2
@@ -29,6 +28,6 @@ with sessions[0].create_group("jobs/sim/@all") as group:
     print_outcome("resume", lambda: sessions[0].write(f"{group}/@all/ctl", "resume"))
 END
 run_command python3 client.py $((16 + trigger))
-check_known_issue expect_output '^stop: complete'
-check_known_issue expect_output '^read: complete'
-check_known_issue expect_output '^resume: complete'
+expect_output '^stop: complete'
+expect_output '^read: complete'
+expect_output '^resume: complete'

@@ -2,7 +2,6 @@
 # `tgfs share --export NAME` allows reads of that export, and `tgfs diff -q` compares files of any size. For a guest,
 # `diff -q` and the built-in `filter=digest` give EACCES, and plain `diff` ends at 2 MiB, so it cannot compare a larger
 # file. With trigger=0 the owner compares.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 mkdir data
@@ -13,4 +12,4 @@ expect_status 0
 options=()
 if ((trigger)); then options=(--connect guest.tgfs); fi
 run_tgfs "${options[@]}" diff -q data/input
-check_known_issue expect_status 0
+expect_status 0

@@ -3,7 +3,6 @@
 # groups survive a replacement, so the `resume` through the group must work, and the group must end with its connection.
 # The guest gets EACCES for its own group, the ranks stay stopped, and the group stays after the guest's exit. With
 # trigger=0 the owner runs the same program.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 start_session --simulate 2 --ranks-per-node 2
@@ -23,7 +22,7 @@ with tgfs.Session(sys.argv[1]) as session, session.create_group("jobs/sim/@all")
         print("resume:", error)
 END
 run_command python3 client.py "$address" "$(get_daemon_pid front_end)"
-check_known_issue expect_output '^stop: complete'
-check_known_issue expect_output '^resume: complete'
+expect_output '^stop: complete'
+expect_output '^resume: complete'
 has_no_group() { [[ -z $(tgfs ls groups) ]]; }
-poll_until 5 has_no_group || check_known_issue fail_case "expected no group after the client's exit, got $(tgfs ls groups)"
+poll_until 5 has_no_group || fail_case "expected no group after the client's exit, got $(tgfs ls groups)"

@@ -3,7 +3,6 @@
 # names, and all else gives EACCES. The guest also reads `maps` (the paths of all loaded files), `limits`, `affinity`
 # and `memory`, which no page counts as a stack or as evidence of the diagnosis. With trigger=0 the guest tries
 # `cmdline` and `descriptors`.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 start_job 1 sleep 600
@@ -17,4 +16,4 @@ for file in $files; do
   run_tgfs --connect guest.tgfs read "jobs/job/0/$file"
   if ((exit_status == 0)); then readable_files+=("$file"); fi
 done
-check_known_issue expect_equal 'files that the guest can read' '' "${readable_files[*]}"
+expect_equal 'files that the guest can read' '' "${readable_files[*]}"

@@ -2,7 +2,6 @@
 # A guest has a file open, and reads a scattered set of 100,000 ranks, whose selector has 690 KB. That is within the
 # documented limits, and a call beyond a limit would be refused without any other effect. The gateway ends the
 # connection, so the open file and every later call give ENOTCONN. With trigger=0 the set has 50,000 ranks.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 start_session --simulate 2 --ranks-per-node 2
@@ -17,4 +16,4 @@ for name, call in (("long", lambda: session.read(f"jobs/sim/@{ranks}/status")), 
         print(f"{name}: {call()}")
     except OSError as error:
         print(f"{name}: {error}")' $((trigger ? 100000 : 50000))
-check_known_issue expect_output '^open file: complete'
+expect_output '^open file: complete'

@@ -1,6 +1,7 @@
 #include "provider/process/identity/job_table.h"
 
 #include <algorithm>
+#include <chrono>
 
 namespace tgfs::process {
 namespace {
@@ -54,6 +55,29 @@ void add_aliases(const ProcessTree& tree, const std::vector<const Task*>& tasks,
   }
   job.aliases.insert(job.slurm_job);
   job.aliases.erase("");
+}
+
+// See JobRanks::start_time_ms. The orphans of an earlier run do not count.
+uint64_t find_start_time_ms(const ProcessTree& tree, const std::vector<const Task*>& tasks, const Job& job) {
+  const auto is_slurm_task = [](const Task* task) { return task->claim.launcher == Launcher::kSlurm; };
+  if (job.description.has_unique_name || std::ranges::all_of(tasks, is_slurm_task)) return 0;
+  double age_seconds = 0;
+  const double uptime_seconds = get_uptime_seconds();
+  for (const Task* task : tasks) {
+    const auto rank = job.rank_pids.find(task->claim.rank);
+    if (!job.rank_pids.empty() && (rank == job.rank_pids.end() || !task->member_pids.contains(rank->second)))
+      continue;
+    // PyTorch's elastic agent is the parent of its ranks, also inside a program that is no known launcher.
+    const bool has_agent = task->claim.launcher == Launcher::kTorchrun &&
+                           (task->claim.is_from_launcher || task->claim.attempt > 0) && !task->is_adopted();
+    const ProcessInfo* starter = task->parentage == Parentage::kLauncher ? task->launcher
+                                 : has_agent                             ? tree.find_parent(*task->root)
+                                                                         : nullptr;
+    const uint64_t start_ticks = (starter != nullptr ? starter : task->root)->stat.start_ticks;
+    age_seconds = std::max(age_seconds, uptime_seconds - convert_to_seconds(start_ticks));
+  }
+  const auto start_time = std::chrono::system_clock::now() - std::chrono::duration<double>(age_seconds);
+  return std::chrono::floor<std::chrono::milliseconds>(start_time.time_since_epoch()).count();
 }
 
 // The ranks of an execute-only or setuid program show no variables, and neither does Apptainer's `starter`.
@@ -111,6 +135,7 @@ JobTable identify_jobs(const ProcessTree& tree, const JobTable& previous) {
           return launcher == Launcher::kIntelMpi || launcher == Launcher::kFlux ||
                  launcher == Launcher::kPals;
         });
+    job->description.start_time_ms = find_start_time_ms(tree, job_tasks, *job);
     if (std::ranges::count(unnumbered_names, name) > 0) {
       job->description.absent_ranks.push_back({std::nullopt,
                                                {EAGAIN,

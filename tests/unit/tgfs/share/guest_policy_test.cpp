@@ -32,8 +32,8 @@ class GuestPolicyTest : public testing::Test {
     return respond(protocol::OpenRequest::Reply{.checkpoint = "real"}).checkpoint;
   }
 
-  std::function<std::unique_ptr<remote::RequestPolicy>()> create_policy_ =
-      create_guest_policy_factory(Grant("sim", {"control"}, {"logs"}));
+  std::function<std::unique_ptr<remote::RequestPolicy>()> create_policy_ = std::bind_front(
+      create_guest_policy_factory(1, Grant({"sim", 7}, {"control"}, {"logs"})), [] { return false; });
   std::unique_ptr<remote::RequestPolicy> policy_ = create_policy_();
   protocol::CallId call_id_ = 0;
 };
@@ -51,7 +51,7 @@ TEST_F(GuestPolicyTest, RestoreUsesOnlyWhatTheGatewayHasKept) {
       protocol::RestoreRequest{
           .new_file = 1, .path = "log", .flags = O_RDWR, .checkpoint = ticket, .state = "x"});
   const auto& request = std::get<protocol::RestoreRequest>(restored.value());
-  EXPECT_EQ(request.path, "jobs/sim/0/stack");
+  EXPECT_EQ(request.path, "jobs/sim=7/0/stack");
   EXPECT_EQ(request.flags, O_RDONLY);
   EXPECT_EQ(request.checkpoint, "real");
   EXPECT_EQ(request.state, "");
@@ -87,7 +87,7 @@ TEST_F(GuestPolicyTest, OpenGetsALimitedResultAndNoReservedMemory) {
   const auto admitted =
       policy_->admit_request(1, protocol::OpenRequest{.new_file = 1, .path = "jobs/sim/@all:cut=a/stack"});
   const auto& request = std::get<protocol::OpenRequest>(admitted.value());
-  EXPECT_EQ(request.path, "jobs/sim/@all:cut=a:max_bytes=2097152/stack");
+  EXPECT_EQ(request.path, "jobs/sim=7/@all:cut=a:max_bytes=2097152/stack");
   EXPECT_EQ(request.caller.value_or(protocol::MountCaller{}).open_file_count, kMaxGuestFileCount);
 }
 
@@ -101,6 +101,20 @@ TEST_F(GuestPolicyTest, SelectionIsOneWholeLineAndItsGroupEndsWithTheStream) {
   EXPECT_EQ(send_call(protocol::ChangeRequest{.file = 1, .data = "jobs/sim/@0-3:timeout=1s\n"}), 0);
   policy_ = create_policy_();
   EXPECT_EQ(send_call(protocol::StatRequest{"groups/temporary-1"}), EACCES);
+}
+
+TEST_F(GuestPolicyTest, EachSpellingOfTheJobIsPinned) {
+  for (const auto& [path, expected] : std::map<std::string, std::string>{
+           {"/./jobs//sim/0", "/./jobs//sim=7/0"},
+           {"nodes/@all/./jobs/sim", "nodes/@all/./jobs/sim=7"},
+           {"nodes/jobs/jobs/sim/", "nodes/jobs/jobs/sim=7/"},
+           {"nodes/cn1/files/logs/jobs/sim", "nodes/cn1/files/logs/jobs/sim"}}) {
+    EXPECT_EQ(std::get<protocol::StatRequest>(
+                  policy_->admit_request(++call_id_, protocol::StatRequest{path}).value())
+                  .path,
+              expected);
+  }
+  EXPECT_EQ(send_call(protocol::StatRequest{"jobs/sim=8/0"}), EACCES);
 }
 
 TEST_F(GuestPolicyTest, UnknownFlagsAndSessionRequestsAreRefused) {
