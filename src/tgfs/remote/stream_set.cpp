@@ -73,6 +73,12 @@ void StreamSet::add_stream(StreamId id, FileDescriptor socket, std::unique_ptr<S
 
 void StreamSet::close_streams() { streams_.clear(); }
 
+void StreamSet::end_abandoned_streams() {
+  for (const auto& [id, stream] : streams_) {
+    if (stream->filter && stream->filter->is_abandoned()) ::shutdown(stream->socket.get(), SHUT_RDWR);
+  }
+}
+
 void StreamSet::set_link(Link* link) {
   link_ = link;
   for (const auto& [id, stream] : streams_) {
@@ -84,6 +90,7 @@ void StreamSet::set_link(Link* link) {
 }
 
 void StreamSet::read_socket(Stream& stream) {
+  if (stream.filter) stream.filter->inspect_socket(stream.socket.get());
   ChunkBuffer buffer;
   const ssize_t size = ::read(stream.socket.get(), buffer.data(), buffer.size());
   if (size < 0 && errno == EAGAIN) return;
@@ -105,7 +112,7 @@ void StreamSet::write_socket(Stream& stream) {
   }
   const bool has_room = stream.to_peer.size() < window_bytes_;
   // A filter's own responses count against the window too.
-  if (stream.to_socket.empty() && (has_room || !stream.filter))
+  if (stream.to_socket.empty() && (has_room || !stream.filter || !stream.filter->may_respond()))
     stream.consumed_offset = stream.receive_offset;
   if (stream.to_socket.empty() && stream.has_peer_ended) stream.close_socket();
   if (stream.watch) stream.watch->set_interest(has_room, !stream.to_socket.empty());

@@ -8,12 +8,17 @@
 
 namespace tgfs::remote {
 
-// Changes the bytes of one stream at the gateway. An error ends the stream.
+// Sees, and may change, the bytes of one stream. An error ends the stream.
 class StreamFilter {
  public:
   virtual ~StreamFilter() = default;
 
-  // Both take the next bytes of their direction, and append to the queues.
+  // Precedes each read of the stream's socket.
+  virtual void inspect_socket(int /*descriptor*/) {}
+  virtual bool may_respond() const { return true; }  // In `filter_requests`.
+  virtual bool is_abandoned() const { return false; }
+  // Both take the next bytes of their direction, and append to the queues. They are named for the gateway,
+  // whose socket has the responses.
   virtual Status filter_requests(std::string_view bytes, Duration clock_offset, std::string& to_front_end,
                                  std::string& to_client) = 0;
   virtual Status filter_responses(std::string_view bytes, std::string& to_client) = 0;
@@ -31,6 +36,8 @@ class StreamSet {
   void add_stream(StreamId id, FileDescriptor socket, std::unique_ptr<StreamFilter> filter = nullptr);
 
   void close_streams();
+  // Ends those whose filter says so, as if their sockets were closed.
+  void end_abandoned_streams();
   size_t size() const { return streams_.size(); }
   // Returns the highest stream that has sent a message.
   StreamId get_last_started_stream() const { return last_started_stream_; }

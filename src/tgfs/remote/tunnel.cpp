@@ -4,6 +4,7 @@
 #include <list>
 
 #include "runtime/session_connector/tunnel_control.h"
+#include "tgfs/remote/client_monitor.h"
 #include "tgfs/remote/client_proxy.h"
 
 namespace tgfs::remote {
@@ -69,7 +70,8 @@ class Tunnel {
     if (!socket) return shut_down(socket.error());
     if (!*socket) return;
     if (!end_cause_) {
-      streams_.add_stream(++last_stream_id_, std::move(*socket));
+      auto monitor = create_client_monitor(*socket);
+      streams_.add_stream(++last_stream_id_, std::move(*socket), std::move(monitor));
       return streams_.send_pending_messages();
     }
     const std::string frame = encode_refusal(client_protocol::kNoCall, *end_cause_);
@@ -116,6 +118,7 @@ class Tunnel {
   void check_routes() {
     const TimePoint now = Clock::now();
     timer_->set_expiry(now + kLinkHeartbeatInterval);
+    streams_.end_abandoned_streams();
     if (active_ && !active_->link->is_congested()) send_status();
     if (active_ && active_->link->get_silence() < kSilenceTimeout) {
       contact_time_ = now;

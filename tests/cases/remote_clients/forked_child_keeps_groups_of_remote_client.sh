@@ -2,7 +2,6 @@
 # A client on `ssh://` has a temporary group and a lease on an open `ctl`, forks a worker that never uses tgfs, and is
 # killed. A client's death closes its files and releases its groups. They stay as long as the worker lives, so `release`
 # cannot end the lease either. With trigger=0 the client is local.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 use_mock_ssh same_host
@@ -18,8 +17,8 @@ with tgfs.Session(sys.argv[1]) as session, session.create_group("jobs/sim/@all")
     os.kill(os.getpid(), signal.SIGKILL)
 END
 run_command python3 client.py "$address"
-check_known_issue expect_output '^complete'
+expect_output '^complete'
 has_no_group() { [[ -z $(tgfs ls groups) ]]; }
 poll_until 10 has_no_group || true
 run_tgfs write jobs/sim/@all/ctl release
-check_known_issue expect_equal "groups 10 s after the client's death (release: $output)" '' "$(tgfs ls groups)"
+expect_equal "groups 10 s after the client's death (release: $output)" '' "$(tgfs ls groups)"
