@@ -84,6 +84,19 @@ class RankIdentifier {
         [&](const Candidate& peer) { return peer.get_rank() != candidate.get_rank() && predicate(peer); });
   }
 
+  // A container can give all its processes a rank's variables. One that has entered it later, as with
+  // `kubectl exec`, is that rank only if it communicates, and the container has not started a launcher with
+  // them.
+  bool has_only_container_claim(const Task& task, const ProcessInfo& candidate) const {
+    return task.root->stat.parent_pid == 0 &&
+           std::ranges::any_of(tree_.get_processes(), [&](const ProcessInfoPointer& other) {
+             const bool is_launcher = other->launcher && other->launcher->launcher != Launcher::kTgfs;
+             return other->get_key() < task.root->get_key() &&
+                    std::ranges::count(other->initial_claims, task.claim) > 0 &&
+                    (is_launcher || (!other->launcher && candidate.library == CommunicationLibrary::kNone));
+           });
+  }
+
   // Returns false if every task that its parent still has is a launcher.
   bool collect_candidates() {
     bool has_launching_task = false;
@@ -96,6 +109,7 @@ class RankIdentifier {
       if (is_launcher && processes.front()->launcher->launcher == Launcher::kTgfs &&
           (task->is_adopted() || task->root->stat.parent_pid == 0))
         continue;
+      if (!is_launcher && has_only_container_claim(*task, *processes.front())) continue;
       const bool is_communicating = task->claim.launcher == Launcher::kTorchrun ||
                                     processes.front()->library == CommunicationLibrary::kMpi;
       const bool is_launching = is_launcher || (task->has_inner_job && !is_communicating);
