@@ -210,7 +210,7 @@ def test_revocation_ends_open_files_and_no_other_credential(cluster, guest):
     assert list_share_names(cluster) == ["kept", "revoked"]
     cluster.run("share", "--revoke", "revoked")
     assert client.evaluate("stacks.read()") == "EKEYREJECTED"
-    assert client.evaluate("control.write('stop')") == "ENOTCONN"
+    assert client.evaluate("control.write('stop')") == "EKEYREJECTED"
     assert "revoked" in guest.run("stacks").stderr
     wait_until(lambda: cluster.count_open_groups() == 0)
     assert list_share_names(cluster) == ["kept"]

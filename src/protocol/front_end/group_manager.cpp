@@ -80,6 +80,11 @@ std::optional<Error> find_failure(const Accounting& accounting) {
   return Error{EHOSTUNREACH, "another process may claim the rank; " + format_undecided(undecided)};
 }
 
+void deduct_lookup_duration(GroupOptions& options, Duration queue_duration = {}) {
+  const Duration wait_duration = queue_duration + std::exchange(options.lookup_duration, {});
+  options.timeout = std::max(options.timeout - wait_duration, options.timeout / 4);
+}
+
 // Only a rendering removes the IDs. The read at the open is used only if it has the same filter.
 FilterSpec make_single_file_filter() { return {.options = {{"function_ids", "none"}}}; }
 
@@ -156,9 +161,7 @@ void GroupManager::start_lookup(const Path& path, Callback<Value> on_done,
                        on_answer =
                            std::move(on_answer)](const Result<AdmissionControl::Ticket>& ticket) mutable {
       if (!ticket) return on_answer(forward_error(ticket));
-      GroupOptions& options = admitted_path.options;
-      const Duration wait = coordinator_.get_time() - call_time + std::exchange(options.lookup_duration, {});
-      options.timeout = std::max(options.timeout - wait, options.timeout / 4);
+      deduct_lookup_duration(admitted_path.options, coordinator_.get_time() - call_time);
       (lookup_.*start)(admitted_path, [this, ticket, on_answer](Result<Value> result) {
         admission_.release_ticket(*ticket);
         on_answer(std::move(result));
@@ -331,7 +334,9 @@ void GroupManager::start_member_lookup(GroupHandle parent, const Path& path, Cal
                                     has_node_selector(handles_.at(parent).path)};
   start_checked(path, std::move(on_done),
                 [this, start, members](const Path& checked_path, Callback<Value> on_answer) {
-                  (lookup_.*start)(checked_path, members, std::move(on_answer));
+                  Path timed_path = checked_path;
+                  deduct_lookup_duration(timed_path.options);
+                  (lookup_.*start)(timed_path, members, std::move(on_answer));
                 });
 }
 
@@ -580,6 +585,8 @@ void GroupManager::read_file(GroupHandle handle, const ByteRange& range, Callbac
 void GroupManager::write_group(GroupHandle handle, WriteRequest request, Callback<Report> on_done) {
   const auto open_handle = prepare_operation(handle);
   if (!open_handle) return on_done(forward_error(open_handle));
+  if (open_handle->write_expiry && coordinator_.get_time() >= *open_handle->write_expiry)
+    return on_done(make_error(ETIMEDOUT, "the caller no longer awaits the write"));
   if (const Status status = check_write(open_handle->is_control, request); !status)
     return on_done(forward_error(status));
   // Only the nodes know whether a file of a view is `ctl`.
@@ -609,24 +616,19 @@ void GroupManager::write_group(GroupHandle handle, WriteRequest request, Callbac
   // Invariant: a group has one pending operation, and a stored first read is one.
   first_reads_.discard_stored_read(handle);
   // Recorded at the call, before the write waits in its queue, so no sample that it could follow stays valid.
-  // An upload only replaces a regular file, which no stack shows.
-  const bool may_change_stacks = !is_upload_path(open_handle->path);
-  if (may_change_stacks) first_reads_.record_write_start();
+  first_reads_.record_write_start();
+  const bool may_change_files =
+      !open_handle->is_control && classify_path(open_handle->path) != PathKind::kControlFile;
   auto send_write =
-      [this, handle, may_change_stacks, membership = open_handle->membership,
-       cancellation_count = open_handle->cancellation_count,
+      [this, membership = open_handle->membership,
+       call = WriteCall{open_handle->write_expiry, may_change_files},
        write = WriteOperation{open_handle->files, std::move(request), open_handle->write_tag}, deadlines,
        format = options.format, on_done = hold_reservation(open_handle->own_memory, std::move(on_done))](
           const std::function<void()>& leave_queue, const std::function<void()>& leave_window) mutable {
-        // An operation past its deadline sends nothing.
-        const auto found = handles_.find(handle);
-        const bool is_canceled =
-            found != handles_.end() && found->second.cancellation_count != cancellation_count;
-        start_write(coordinator_, write_fence_, membership, std::move(write),
-                    is_canceled ? coordinator_.compute_deadlines({}) : deadlines,
-                    [this, may_change_stacks, leave_queue, leave_window, format, on_done](
-                        uint64_t operation, const Accounting& accounting) {
-                      if (may_change_stacks) first_reads_.record_write_end();
+        start_write(coordinator_, write_fence_, membership, std::move(write), deadlines, std::move(call),
+                    [this, leave_queue, leave_window, format, on_done](uint64_t operation,
+                                                                       const Accounting& accounting) {
+                      first_reads_.record_write_end();
                       leave_window();
                       leave_queue();
                       on_done(render_write_report(operation, accounting, format));

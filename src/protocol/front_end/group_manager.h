@@ -48,7 +48,9 @@ class GroupManager final : public GroupService {
   void set_write_tag(GroupHandle handle, const WriteTag& tag) override {
     handles_.at(handle).write_tag = tag;
   }
-  void cancel_writes(GroupHandle handle) override { ++handles_.at(handle).cancellation_count; }
+  void set_write_expiry(GroupHandle handle, std::shared_ptr<const TimePoint> expiry) override {
+    handles_.at(handle).write_expiry = std::move(expiry);
+  }
   void close_group(GroupHandle handle) override;
   std::string format_members(GroupHandle handle) override;
   Undecided get_undecided(GroupHandle handle) override { return handles_.at(handle).membership->undecided; }
@@ -59,6 +61,7 @@ class GroupManager final : public GroupService {
   void read_events(GroupHandle handle, std::string_view cursor, Callback<EventResult> on_done) override;
   void read_file(GroupHandle handle, const ByteRange& range, Callback<FileContent> on_done) override;
   void write_group(GroupHandle handle, WriteRequest request, Callback<Report> on_done) override;
+  uint64_t allocate_operation_number() override { return coordinator_.allocate_operation_number(); }
   Report render_unknown_report(GroupHandle handle) override;
   uint32_t resume_lineage(std::shared_ptr<StateJournal> journal) override;
   std::string save_group(GroupHandle handle) override;
@@ -84,8 +87,8 @@ class GroupManager final : public GroupService {
     TimePoint open_deadline;  // The end of the open's timeout.
     Duration write_wait{};
     WriteTag write_tag;
+    std::shared_ptr<const TimePoint> write_expiry;
     uint64_t client_key = 0;
-    uint32_t cancellation_count = 0;
     uint32_t owner_count = 1;
     bool may_be_restored = false;
     bool is_restored = false;

@@ -130,8 +130,9 @@ class GroupService {
   virtual bool is_control_group(GroupHandle handle) = 0;
   // Lets later operations start without waiting for the issued reads of `handle`, whose client has gone.
   virtual void abandon_reads(GroupHandle handle) = 0;
-  // Makes each waiting write of `handle` fail for all members, because its client no longer awaits it.
-  virtual void cancel_writes(GroupHandle handle) = 0;
+  // Applies to the writes of `handle` from now on. No part of them starts from `*expiry` on, the earliest
+  // time at which their caller may stop waiting. The caller changes that value to renew or revoke it.
+  virtual void set_write_expiry(GroupHandle handle, std::shared_ptr<const TimePoint> expiry) = 0;
   virtual Duration get_timeout(GroupHandle handle) = 0;
   // Deducts `duration`, for which its client has already waited, from the timeout of the next write. A
   // negative one extends that timeout.
@@ -157,6 +158,8 @@ class GroupService {
   virtual void read_file(GroupHandle handle, const ByteRange& range, Callback<FileContent> on_done) = 0;
   // An error, such as a bad `ctl` command or an oversized write, means that nothing was sent.
   virtual void write_group(GroupHandle handle, WriteRequest request, Callback<Report> on_done) = 0;
+  // Returns a number above that of each earlier operation, and below that of each later one.
+  virtual uint64_t allocate_operation_number() = 0;
   // Returns the report of a write whose outcome is `unknown` for every member. Its operation number is 0.
   virtual Report render_unknown_report(GroupHandle handle) = 0;
 

@@ -330,7 +330,7 @@ void start_read(Coordinator& coordinator, ReadResources& resources, ReadParamete
 
 void start_write(Coordinator& coordinator, WriteFence& fence,
                  const std::shared_ptr<const Membership>& membership, WriteOperation operation,
-                 const Deadlines& deadlines, WriteHandler on_done) {
+                 const Deadlines& deadlines, WriteCall call, WriteHandler on_done) {
   const uint64_t number = coordinator.begin_operation();
   const WriteRequest& request = operation.request;
   const bool follows_effect = request.is_continuation &&
@@ -340,9 +340,6 @@ void start_write(Coordinator& coordinator, WriteFence& fence,
                        is_recovery = operation.tag.is_recovery,
                        on_done = std::move(on_done)](Coverage coverage) {
     if (is_recovery) coverage.skipped = {};  // The earlier front end may have reached these nodes.
-    // Invariant: the write leaves the pending set before its caller learns the outcome. Every later request
-    // then makes a node refuse a delayed copy of it.
-    coordinator.end_operation(number);
     const auto account = [&](const Coverage& outcomes) {
       return Accounting(*membership, coordinator.get_roster(), outcomes, deadlines.timeout,
                         /*is_write=*/true);
@@ -358,7 +355,8 @@ void start_write(Coordinator& coordinator, WriteFence& fence,
                         .targets = membership->nodes,
                         .arguments = membership->selections,
                         .deadlines = deadlines,
-                        .on_done = std::move(finish_write)});
+                        .on_done = std::move(finish_write)},
+                       std::move(call));
 }
 
 }  // namespace tgfs

@@ -43,6 +43,6 @@ void start_read(Coordinator& coordinator, ReadResources& resources, ReadParamete
                 ReadHandler on_done);
 void start_write(Coordinator& coordinator, WriteFence& fence,
                  const std::shared_ptr<const Membership>& membership, WriteOperation operation,
-                 const Deadlines& deadlines, WriteHandler on_done);
+                 const Deadlines& deadlines, WriteCall call, WriteHandler on_done);
 
 }  // namespace tgfs

@@ -45,6 +45,7 @@ Result<Bytes> MemberCalls::access_file(size_t index, Entry& file, Blocking block
     return (*reader)(suspended_reads_, index, file, blocking);
   }
   const auto& request = std::get<WriteRequest>(access_);
+  if (const Status status = request.check_expiry(); !status) return forward_error(status);
   if (request.mode == WriteMode::kDiscard && !file.get_size())
     return make_error(EINPROGRESS,
                       "the write was abandoned, and only a file of `files/` can discard its start");

@@ -74,6 +74,11 @@ void NodeServer::handle_request(LinkId link, Request& request, Operation& operat
     queries_.expire_batches(operation.number, *expiry);
     return send_message(get_environment(), link, Reply{request.attempt, make_node_result(context.node, {})});
   }
+  if (request.expiry) write_expiries_[id].extend_to(TimePoint(*request.expiry));
+  if (std::holds_alternative<RenewalOperation>(operation.body))
+    return send_message(get_environment(), link, Reply{request.attempt, make_node_result(context.node, {})});
+  if (auto* write = std::get_if<WriteOperation>(&operation.body))
+    write->request.has_expired = write_expiries_[id].make_check(get_environment());
   // Invariant: an operation starts once. A retry or hedge arrives on another link, before or after the
   // result.
   const auto [position, is_new] = ledger_.try_emplace(id);
@@ -122,6 +127,7 @@ void NodeServer::start_operation(const OperationContext& context, OperationBody&
           claims_.check_claims(context, std::move(operation));
         } else if constexpr (!std::is_same_v<Body, FetchOperation> &&
                              !std::is_same_v<Body, ExpiryOperation> &&
+                             !std::is_same_v<Body, RenewalOperation> &&
                              !std::is_same_v<Body, HealthCheckOperation> &&
                              !std::is_same_v<Body, ShutdownOperation>) {
           runner_.run_operation(context, std::move(operation));
@@ -151,6 +157,8 @@ void NodeServer::finish_operation(const OperationContext& context, Result<NodeRe
     write_outcomes_.record_end(context, *result);
   }
   const OperationId id{context.epoch, context.number};
+  // Invariant: no part of a write starts after the node's reply, with which the write may return.
+  write_expiries_.erase(id);
   const auto position = ledger_.find(id);
   if (position == ledger_.end()) return;
   LedgerEntry& entry = position->second;
@@ -261,9 +269,11 @@ void NodeServer::reconcile_session() {
   events_.retain_groups(is_same_lineage ? session.open_groups : RangeSet());
   write_outcomes_.retain_groups(is_same_lineage ? session.open_groups : RangeSet());
   // Invariant: an entry is erased only when its requests are refused, so no repeat finds the ledger empty.
-  std::erase_if(ledger_, [&session](const auto& entry) {
+  const auto has_ended = [&session](const auto& entry) {
     return !session.is_pending(entry.first.first, entry.first.second);
-  });
+  };
+  std::erase_if(ledger_, has_ended);
+  std::erase_if(write_expiries_, has_ended);
 }
 
 Result<NodeResult> NodeServer::shut_down(StopPolicy stop_policy) {

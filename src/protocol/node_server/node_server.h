@@ -8,6 +8,7 @@
 #include "protocol/node_server/claim_scans.h"
 #include "protocol/node_server/operation_runner.h"
 #include "protocol/node_server/query_client.h"
+#include "protocol/node_server/write_expiry.h"
 #include "protocol/node_server/write_outcomes.h"
 #include "protocol/node_server/write_record.h"
 #include "protocol/overlay/child_daemon.h"
@@ -57,6 +58,8 @@ class NodeServer final : public ChildDaemon, private NodeResultHandler {
   Result<NodeResult> shut_down(StopPolicy stop_policy);
 
   std::map<OperationId, LedgerEntry> ledger_;
+  // Of the pending writes that have no result. A renewal can overtake its write.
+  std::map<OperationId, WriteExpiry> write_expiries_;
   WriteRecord write_record_;
   WriteOutcomes write_outcomes_;
   uint32_t group_lineage_id_ = 0;  // Of the front ends that opened the groups of `runner_`.

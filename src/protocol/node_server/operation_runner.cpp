@@ -309,7 +309,8 @@ void OperationRunner::run_break_command(const OperationContext& context,
       std::move(members), std::move(operation.files.relative_path),
       [request = std::move(operation.request)](SuspendedReads& writes, size_t index, Entry& file,
                                                Blocking blocking) {
-        return writes.write_file(index, file, request, blocking);
+        return request.check_expiry().and_then(
+            [&] { return writes.write_file(index, file, request, blocking); });
       },
       resources_.queries.get_cache());
   const auto causes = std::make_shared<std::map<size_t, Error>>();

@@ -14,6 +14,12 @@ constexpr Duration kExitDelay = std::chrono::seconds(5);
 // delay.
 constexpr int kMinTimeLimitDivisor = 8;
 
+bool is_open_for_writing(const OperationBody& body) {
+  if (const auto* pin = std::get_if<PinOperation>(&body)) return pin->mode != OpenMode::kRead;
+  const auto* open = std::get_if<OpenOperation>(&body);
+  return open != nullptr && open->mode.value_or(OpenMode::kRead) != OpenMode::kRead;
+}
+
 }  // namespace
 
 ChildDaemon::ChildDaemon(Environment& environment, DaemonConfig config)
@@ -67,8 +73,14 @@ void ChildDaemon::handle_parent_message(LinkId link, Message& message) {
     if (!is_in_order) return;
     if (std::holds_alternative<ShutdownOperation>(operation->body) && config_.identity.role == Role::kNode)
       exit_time_ = environment_.get_time() + kExitDelay;
-    reduce_time_limit(link, *request);
-    handle_request(link, *request, *operation);
+    if (prepare_clock(link, *request, operation->body)) {
+      start_request(link, *request, *operation);
+    } else if (accept_route(link, *request)) {
+      parent_clocks_[link].hold_request(std::move(*request), environment_.get_time());
+      send_clock_query(link);
+    }
+  } else if (const auto* clock = std::get_if<ClockReply>(&message)) {
+    handle_clock_reply(link, *clock);
   } else if (auto* heartbeat = std::get_if<Heartbeat>(&message)) {
     if (!accept_parent(link, heartbeat->incarnation)) return;
     delays_[link].record_message(heartbeat->send_time, environment_.get_time());
@@ -99,10 +111,37 @@ void ChildDaemon::handle_parent_message(LinkId link, Message& message) {
   }
 }
 
-void ChildDaemon::reduce_time_limit(LinkId link, Request& request) {
+bool ChildDaemon::prepare_clock(LinkId link, const Request& request, const OperationBody& body) {
+  if (!request.expiry && !is_open_for_writing(body)) return true;
+  ParentClock& clock = parent_clocks_[link];
+  const Duration time_limit = request.expiry ? *request.expiry - request.send_time : request.time_limit;
+  if (!clock.needs_sample(request, time_limit, environment_.get_time())) return true;
+  // The writes that follow an open then need no round trip of their own.
+  if (!request.expiry) send_clock_query(link);
+  // A renewal must not wait behind the write that needs it.
+  return !request.expiry ||
+         (std::holds_alternative<RenewalOperation>(body) && clock.convert_expiry(*request.expiry));
+}
+
+void ChildDaemon::send_clock_query(LinkId link) {
+  send_message(environment_, link, ClockQuery{environment_.get_time().time_since_epoch()});
+}
+
+void ChildDaemon::handle_clock_reply(LinkId link, const ClockReply& reply) {
+  for (ParentClock::HeldRequest& held : parent_clocks_[link].handle_reply(reply)) {
+    held.request.operation = held.operation;
+    Operation operation = decode_value<Operation>(held.operation).value();
+    if (parent_clocks_.contains(link) && session_.is_pending(operation.session.epoch, operation.number))
+      start_request(link, held.request, operation);
+  }
+}
+
+void ChildDaemon::start_request(LinkId link, Request& request, Operation& operation) {
+  if (request.expiry) request.expiry = parent_clocks_.at(link).convert_expiry(*request.expiry).value();
   const Duration delay = delays_[link].record_message(request.send_time, environment_.get_time());
   request.time_limit = std::max(request.time_limit - delay - environment_.get_round_trip_time(link),
                                 request.time_limit / kMinTimeLimitDivisor);
+  handle_request(link, request, operation);
 }
 
 bool ChildDaemon::accept_parent(LinkId link, uint64_t incarnation) {
@@ -163,12 +202,14 @@ void ChildDaemon::reject_link(LinkId link, const Error& error) {
   log_event("refused a message: {}", error.message);
   environment_.close_link(link);
   delays_.erase(link);
+  parent_clocks_.erase(link);
   if (link == join_link_) join_link_ = kNoLink;
   release_link(link, error);
 }
 
 void ChildDaemon::handle_link_closed(LinkId link, const Error& error) {
   delays_.erase(link);
+  parent_clocks_.erase(link);
   if (link == join_link_) {
     join_link_ = kNoLink;
     join_failure_ = error.message;

@@ -8,7 +8,7 @@
 #include "base/common/environment.h"
 #include "protocol/overlay/daemon_config.h"
 #include "protocol/overlay/delay_estimator.h"
-#include "protocol/overlay/messages.h"
+#include "protocol/overlay/parent_clock.h"
 
 namespace tgfs {
 
@@ -21,7 +21,10 @@ class ChildDaemon : public StateMachine {
   void advance_time() final;
 
  protected:
-  // `operation` is pending in the newest session state.
+  // Called for a request whose `handle_request` follows later messages of the link. Returns false if it has
+  // closed the link.
+  virtual bool accept_route(LinkId /*link*/, Request& /*request*/) { return true; }
+  // `operation` is pending in the newest session state. `request.expiry` is on this daemon's clock.
   virtual void handle_request(LinkId link, Request& request, Operation& operation) = 0;
   virtual void handle_heartbeat(LinkId link, const Heartbeat& heartbeat) = 0;
   virtual void handle_answers(LinkId link, const QueryReply& reply) = 0;
@@ -58,8 +61,12 @@ class ChildDaemon : public StateMachine {
   void redirect_join(const std::string& address);
   // Alternates between the front end and its standby.
   const std::string& choose_join_address();
-  // Deducts the time that the request and its reply spend on the way.
-  void reduce_time_limit(LinkId link, Request& request);
+  // Returns false if `request` must await a sample of the parent's clock.
+  bool prepare_clock(LinkId link, const Request& request, const OperationBody& body);
+  void send_clock_query(LinkId link);
+  void handle_clock_reply(LinkId link, const ClockReply& reply);
+  // Deducts the time that the request and its reply spend on the way, and handles it.
+  void start_request(LinkId link, Request& request, Operation& operation);
   void record_contact();
   void try_join();
   bool should_keep_join_link() const;
@@ -77,6 +84,7 @@ class ChildDaemon : public StateMachine {
   TimePoint join_suppression_time_{};  // Until then, an orphaned parent joins for its whole subtree.
   TimePoint exit_time_ = kNever;       // Set by a ShutdownOperation.
   std::map<LinkId, DelayEstimator> delays_;
+  std::map<LinkId, ParentClock> parent_clocks_;
   LinkId join_link_ = kNoLink;
   LinkId front_end_link_ =
       kNoLink;  // Set, even after its close, if the last heartbeat came from the front end.

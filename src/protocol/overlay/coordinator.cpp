@@ -437,9 +437,13 @@ void Coordinator::set_restart_operation_number(uint64_t number) {
 uint64_t Coordinator::begin_operation() {
   ++session_.version;
   ++operation_count_;
-  if (has_predecessor_) last_operation_number_ = std::max(last_operation_number_, restart_operation_number_);
-  session_.pending_operations.insert(++last_operation_number_);
+  session_.pending_operations.insert(allocate_operation_number());
   return last_operation_number_;
+}
+
+uint64_t Coordinator::allocate_operation_number() {
+  if (has_predecessor_) last_operation_number_ = std::max(last_operation_number_, restart_operation_number_);
+  return ++last_operation_number_;
 }
 
 void Coordinator::end_operation(uint64_t number) {
@@ -505,7 +509,8 @@ GatherId Coordinator::start_exchange(Exchange exchange) {
                           .route = route_,
                           .targets = std::move(targets),
                           .arguments = std::move(exchange.arguments),
-                          .node_deadline = exchange.deadlines.node};
+                          .node_deadline = exchange.deadlines.node,
+                          .expiry = exchange.expiry};
     request.classify_operation(operation);
     router_.start_gather(id, std::move(request));
   }

@@ -53,7 +53,8 @@ struct Exchange {
   // Replaces `on_state` for a receiver that needs the nodes of each state.
   std::function<Status(const RangeSet& nodes, std::string_view state)> on_covered_state;
   std::function<void(Coverage)> on_done;
-  bool opens_upload = false;  // It opens a group in `upload/`.
+  bool opens_upload = false;       // It opens a group in `upload/`.
+  std::optional<Duration> expiry;  // As in Request.
 
   bool is_health_check() const { return std::holds_alternative<HealthCheckOperation>(body); }
 };
@@ -88,6 +89,8 @@ class Coordinator final : public StateMachine {
   // Nodes accept an operation's requests only until `end_operation`, which must precede the caller's result.
   uint64_t begin_operation();
   void end_operation(uint64_t number);
+  // Returns a number that no operation has or gets.
+  uint64_t allocate_operation_number();
   // Nodes keep a group's members from `add_group` to `remove_group`.
   void add_group(uint64_t group);
   void remove_group(uint64_t group);

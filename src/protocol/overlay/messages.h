@@ -145,10 +145,12 @@ struct Request {
   uint32_t proxy_depth = 0;
   bool is_host_lost = false;  // For a proxy: the host of that root ignores new connections.
   Duration send_time{};       // As in Heartbeat.
+  // Only for a write or its renewal: no part of the write starts from this time on, of the sender's clock.
+  std::optional<Duration> expiry;
 
   // `operation` is last, so that the send queues of links can share it.
   TGFS_FIELDS(incarnation, attempt, time_limit, route, targets, arguments, proxy_depth, is_host_lost,
-              send_time, operation)
+              send_time, expiry, operation)
 };
 
 // A node sends one reply to a request. A relay sends one or more, over disjoint nodes; an empty one is
@@ -177,6 +179,20 @@ struct PauseLimit {
   TGFS_FIELDS(remaining_time)
 };
 
+// A child to a parent, which answers with a ClockReply. See ParentClock.
+struct ClockQuery {
+  Duration child_time{};
+
+  TGFS_FIELDS(child_time)
+};
+
+struct ClockReply {
+  Duration child_time{};  // That of the query.
+  Duration parent_time{};
+
+  TGFS_FIELDS(child_time, parent_time)
+};
+
 // A standby to a relay or node server, which answers with a ContactReport.
 struct ContactQuery {};
 
@@ -200,7 +216,7 @@ struct StandbyFrame {
 
 using Message = std::variant<Request, Reply, Heartbeat, HealthReport, Join, JoinReply, Exit, QueryRequest,
                              QueryReply, JoinBatch, JoinReplyBatch, EventNotice, ContactQuery, ContactReport,
-                             StandbyFrame, PauseLimit>;
+                             StandbyFrame, PauseLimit, ClockQuery, ClockReply>;
 
 void send_message(Environment& environment, LinkId link, const Message& message);
 

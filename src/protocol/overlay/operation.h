@@ -202,6 +202,9 @@ struct WriteOperation {
   TGFS_FIELDS(files, request, tag)
 };
 
+// No state. Has the number of a write, whose expiry moves to that of this request.
+struct RenewalOperation {};
+
 // Has the number of the read whose contents it fetches. A node's argument is concatenated ContentRequest
 // values, and the state is concatenated ContentPart values.
 struct FetchOperation {};
@@ -254,7 +257,7 @@ struct EventsOperation {
 using OperationBody =
     std::variant<LookupOperation, OpenOperation, ReadOperation, WriteOperation, FetchOperation,
                  ShutdownOperation, ResolveOperation, HealthCheckOperation, PinOperation, EventsOperation,
-                 ClaimSurveyOperation, ClaimCheckOperation, ExpiryOperation>;
+                 ClaimSurveyOperation, ClaimCheckOperation, ExpiryOperation, RenewalOperation>;
 
 struct Operation {
   SessionState session;

@@ -48,6 +48,14 @@ RoutePointer Relay::resolve_route(LinkId link, const std::optional<RouteReferenc
   return nullptr;
 }
 
+// The link's next route is encoded against this one.
+bool Relay::accept_route(LinkId link, Request& request) {
+  if (request.proxy_depth > 0) return true;
+  if (!resolve_route(link, request.route, parents_[link].route)) return false;
+  request.route.value().encoded.clear();
+  return true;
+}
+
 void Relay::handle_request(LinkId link, Request& request, Operation& operation) {
   RoutePointer proxy_route;
   RoutePointer route =
@@ -80,7 +88,8 @@ void Relay::handle_request(LinkId link, Request& request, Operation& operation) 
                                .arguments = std::move(request.arguments),
                                .node_deadline = now + request.time_limit,
                                .proxy_depth = request.proxy_depth,
-                               .is_host_lost = request.is_host_lost};
+                               .is_host_lost = request.is_host_lost,
+                               .expiry = request.expiry};
   gather_request.classify_operation(forwarded.operation);
   router_.start_gather(gather, std::move(gather_request));
 }

@@ -46,6 +46,7 @@ class Relay final : public ChildDaemon {
     size_t running_merge_count = 0;
   };
 
+  bool accept_route(LinkId link, Request& request) override;
   void handle_request(LinkId link, Request& request, Operation& operation) override;
   void handle_heartbeat(LinkId link, const Heartbeat& heartbeat) override;
   void handle_answers(LinkId link, const QueryReply& reply) override { queries_.handle_reply(link, reply); }

@@ -166,7 +166,8 @@ void Router::send_request(Gather& gather, const RoutePointer& route, Peer& peer,
                        .operation = gather.request.operation,
                        .proxy_depth = is_proxy ? gather.request.proxy_depth + 1 : 0,
                        .is_host_lost = is_proxy && is_host_lost(gather, route),
-                       .send_time = now.time_since_epoch()});
+                       .send_time = now.time_since_epoch(),
+                       .expiry = gather.request.expiry});
   gather.attempts.push_back({.route = route,
                              .proxy = is_proxy ? peer.daemon : nullptr,
                              .link = link,
@@ -205,6 +206,9 @@ bool Router::handle_message(LinkId link, Message& message) {
     handle_reply(*peer, *reply);
   } else if (auto* report = std::get_if<HealthReport>(&message)) {
     peers_.handle_report(*peer, std::move(*report));
+  } else if (const auto* query = std::get_if<ClockQuery>(&message)) {
+    send_message(environment_, link,
+                 ClockReply{query->child_time, environment_.get_time().time_since_epoch()});
   }
   return true;
 }

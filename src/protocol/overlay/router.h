@@ -28,9 +28,10 @@ struct GatherRequest {
   TimePoint node_deadline;
   uint32_t proxy_depth = 0;  // These two are as in Request.
   bool is_host_lost = false;
-  bool is_health_check = false;  // The targets are not expected to respond.
-  bool is_recheck = false;       // A health check of failed nodes. It does not await a link that has failed.
-  bool is_fetch = false;         // Its replies can be large.
+  std::optional<Duration> expiry;  // As in Request, on this daemon's clock.
+  bool is_health_check = false;    // The targets are not expected to respond.
+  bool is_recheck = false;  // A health check of failed nodes. It does not await a link that has failed.
+  bool is_fetch = false;    // Its replies can be large.
 
   void classify_operation(const Operation& decoded_operation);
 };

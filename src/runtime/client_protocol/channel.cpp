@@ -28,6 +28,8 @@ std::string make_recovery_frame(std::string_view frame) {
   return encode_frame(header, request);
 }
 
+Error make_reset_error() { return {ECONNRESET, "the front end closed the connection"}; }
+
 }  // namespace
 
 Duration get_path_timeout(std::string_view text) {
@@ -51,26 +53,29 @@ uint64_t Channel::get_client_key() const { return client_key_ == 0 ? 0 : client_
 void Channel::send_hello(uint64_t restore_count) {
   hello_id_ = ++last_id_;
   const RequestHeader header{.call = hello_id_, .start_time = Clock::now(), .timeout = kNoTimeout};
+  clock_call_ = {hello_id_, header.start_time};
   const Request hello =
       HelloRequest{get_clock_id(), lineage_id_, is_mount_, term_, get_client_key(), restore_count};
-  output_.push_front({std::make_shared<const std::string>(encode_frame(header, hello))});
+  output_.push_front({std::make_shared<std::string>(encode_frame(header, hello))});
 }
 
 void Channel::add_call(const Request& request, CallOptions options, Completion<std::string_view> on_done) {
   if (close_cause_) {
     // The front end's refusal of a connection can precede its first call.
-    const bool is_refusal = !lineage_id_ && close_cause_->code != ECONNRESET;
+    const bool is_refusal =
+        close_cause_->code == EKEYREJECTED || (!lineage_id_ && close_cause_->code != ECONNRESET);
     return on_done(is_refusal ? tl::unexpected(*close_cause_)
                               : make_error(ENOTCONN, "the connection to the front end is closed"));
   }
   const RequestHeader header{.call = ++last_id_, .start_time = Clock::now(), .timeout = options.timeout};
-  auto frame = std::make_shared<const std::string>(encode_frame(header, request));
+  auto frame = std::make_shared<std::string>(encode_frame(header, request));
   if (frame->size() > kMaxRequestBytes) {
     return on_done(
         make_error(EFBIG, "a request takes at most {} bytes, got {}", kMaxRequestBytes, frame->size()));
   }
   output_.push_back({frame, header.call});
-  calls_[header.call] = {std::move(frame), std::move(options), std::move(on_done)};
+  options.needs_server_time |= options.on_unknown_outcome != nullptr;
+  calls_[header.call] = {std::move(frame), std::move(options), std::move(on_done), header.start_time};
   set_expiry(header.call, header.start_time + header.timeout + kDeadlineTolerance);
   flush_output();
   on_change_();
@@ -78,7 +83,7 @@ void Channel::add_call(const Request& request, CallOptions options, Completion<s
 
 void Channel::post_request(const Request& request) {
   if (close_cause_) return;
-  output_.push_back({std::make_shared<const std::string>(encode_frame(RequestHeader{}, request))});
+  output_.push_back({std::make_shared<std::string>(encode_frame(RequestHeader{}, request))});
   flush_output();
   on_change_();
 }
@@ -110,17 +115,46 @@ void Channel::abandon_call(CallId id, Error cause) {
   // The rest of a frame must follow its start. The front end then refuses it, because its deadline has
   // passed.
   std::erase_if(output_, [id](const Output& output) { return output.call == id && output.sent_size == 0; });
+  is_awaiting_server_time_ = false;
   const bool is_started = !output_.empty() && output_.front().call == id;
-  if (call.options.on_unknown_outcome && (call.is_sent || is_started)) {
+  // A write that has timed out always gets a report, so that `results/last` is no earlier one.
+  if (call.options.on_unknown_outcome && (call.is_sent || is_started || cause.code == ETIMEDOUT)) {
     cause.message += "; the outcome is unknown";
     call.options.on_unknown_outcome();
   }
   finish_call(id, tl::unexpected(std::move(cause)));
 }
 
+// Invariant: a request with effects follows the reply to the hello, so it reaches no front end that refuses
+// the connection. And it expires at the front end no later than here, whatever has delayed it.
+bool Channel::date_request(Output& output) {
+  const auto found = calls_.find(output.call);
+  if (found == calls_.end()) return true;
+  const Call& call = found->second;
+  const std::optional<TimePoint> server_time =
+      has_hello_reply_ ? server_clock_.convert_start_time(call.start_time, call.options.timeout)
+                       : std::nullopt;
+  if (!server_time && call.options.needs_server_time) return false;
+  const RequestHeader header{.body_size = output.frame->size() - sizeof header,
+                             .call = output.call,
+                             .start_time = server_time.value_or(call.start_time),
+                             .timeout = call.options.timeout,
+                             .has_server_time = server_time ? 1U : 0U};
+  std::memcpy(output.frame->data(), &header, sizeof header);
+  return true;
+}
+
 // After an error, the stream is readable, and `advance` finds its end.
 void Channel::flush_output() {
   while (!output_.empty() && !close_cause_) {
+    is_awaiting_server_time_ = output_.front().sent_size == 0 && !date_request(output_.front());
+    if (is_awaiting_server_time_) {
+      if (clock_call_) return;
+      const RequestHeader header{.call = ++last_id_, .start_time = Clock::now(), .timeout = kNoTimeout};
+      clock_call_ = {header.call, header.start_time};
+      output_.push_front({std::make_shared<std::string>(encode_frame(header, Request(ClockRequest{})))});
+      continue;
+    }
     Output& output = output_.front();
     const std::string_view bytes = std::string_view(*output.frame).substr(output.sent_size);
     const ssize_t size = ::send(stream_.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
@@ -232,7 +266,7 @@ bool Channel::receive_input() {
 }
 
 void Channel::start_payload() {
-  const auto [version, body_size, payload_size, id, shared_size, slot_index] = input_.header;
+  const auto [version, body_size, payload_size, id, shared_size, slot_index, send_time] = input_.header;
   input_.payload = std::span<char>(static_cast<char*>(nullptr), payload_size);
   const auto found = calls_.find(id);
   if (found == calls_.end() || body_size == 0 || !found->second.options.allocate_payload) return;
@@ -250,12 +284,15 @@ void Channel::deliver_response() {
   const Input input = std::exchange(input_, {});
   const CallId id = input.header.call;
   silent_connection_count_ = 0;
+  std::optional<TimePoint> request_time;
+  if (const auto found = calls_.find(id); found != calls_.end()) request_time = found->second.start_time;
+  if (clock_call_ && clock_call_->first == id) request_time = std::exchange(clock_call_, {})->second;
+  if (request_time && input.header.send_time != TimePoint())
+    server_clock_.record_response(*request_time, input.header.send_time, Clock::now());
   if (id == kNoCall || id == hello_id_) {
     const auto reply = decode_value<ReplyBody<HelloRequest::Reply>>(input.body);
     if (!reply || reply->index() == 0) return close(reply ? std::get<Error>(*reply) : reply.error());
-    lineage_id_ = std::get<1>(*reply).lineage_id;
-    term_ = std::get<1>(*reply).term;
-    is_forwarded_ = std::get<1>(*reply).is_forwarded;
+    handle_hello_reply(std::get<1>(*reply));
   } else if (id == kBarrierCall) {
     on_barrier_();
     post_request(decode_value<BarrierRequest>(input.body).value_or(BarrierRequest{}));
@@ -267,13 +304,39 @@ void Channel::deliver_response() {
   } else if (!input.body.empty()) {
     finish_call(id, input.body);
   } else if (calls_.contains(id)) {
-    set_expiry(id, Clock::now() + calls_.at(id).options.timeout + kDeadlineTolerance);
+    handle_progress(id);
   }
+}
+
+void Channel::handle_hello_reply(const HelloRequest::Reply& reply) {
+  has_hello_reply_ = true;
+  lineage_id_ = reply.lineage_id;
+  term_ = reply.term;
+  is_forwarded_ = reply.is_forwarded;
+  if (reply.clock_digest == get_clock_digest()) server_clock_.set_shared();
+  // Invariant: a write returns before its expiry only once the front end knows that. The hello has made it
+  // revoke the calls of the earlier connections, which it may have taken for live until now.
+  std::vector<CallId> lost_calls;
+  for (const auto& [id, call] : calls_) {
+    if (call.is_lost) lost_calls.push_back(id);
+  }
+  for (const CallId id : lost_calls) abandon_call(id, make_reset_error());
+}
+
+void Channel::handle_progress(CallId id) {
+  const TimePoint now = Clock::now();
+  const CallOptions& options = calls_.at(id).options;
+  set_expiry(id, now + options.timeout + kDeadlineTolerance);
+  if (!options.needs_server_time) return;
+  const std::optional<TimePoint> server_time = server_clock_.convert_start_time(now, kNoTimeout);
+  if (!server_time) return;
+  const RequestHeader header{.start_time = *server_time, .timeout = options.timeout, .has_server_time = 1};
+  output_.push_back({std::make_shared<std::string>(encode_frame(header, Request(RenewChangeRequest{id})))});
 }
 
 // Invariant: a request with effects is sent again only if no front end can have received all of it.
 void Channel::replace_stream() {
-  const Error cause{ECONNRESET, "the front end closed the connection"};
+  const Error cause = make_reset_error();
   if (!reconnect_ || ++silent_connection_count_ > kMaxSilentConnectionCount) return close(cause);
   Result<FileDescriptor> stream = reconnect_();
   if (!stream) return close(cause);
@@ -284,23 +347,26 @@ void Channel::replace_stream() {
   buffer_.clear();
   buffer_offset_ = 0;
   output_.clear();
+  server_clock_ = {};
+  has_hello_reply_ = is_awaiting_server_time_ = false;
   uint64_t restore_count = 0;
   for (const auto& [id, make_request] : resources_) {
     const std::optional<Request> request = make_request();
     if (!request) continue;
     restore_count += std::holds_alternative<RestoreRequest>(*request) ? 1 : 0;
-    output_.push_back({std::make_shared<const std::string>(encode_frame(RequestHeader{}, *request))});
+    output_.push_back({std::make_shared<std::string>(encode_frame(RequestHeader{}, *request))});
   }
   send_hello(restore_count);
   std::vector<CallId> lost_calls;
   for (auto& [id, call] : calls_) {
     if (call.is_sent && call.options.on_recovery) {
-      call.frame = std::make_shared<const std::string>(make_recovery_frame(*call.frame));
+      call.frame = std::make_shared<std::string>(make_recovery_frame(*call.frame));
       call.options.on_unknown_outcome = nullptr;
       std::exchange(call.options.on_recovery, nullptr)();
     }
-    if (call.is_sent && (call.options.on_unknown_outcome ||
-                         (++call.loss_count >= kMaxLossCount && call.options.timeout != kNoTimeout))) {
+    if (call.is_sent && call.options.on_unknown_outcome) {
+      call.is_lost = true;
+    } else if (call.is_sent && ++call.loss_count >= kMaxLossCount && call.options.timeout != kNoTimeout) {
       lost_calls.push_back(id);
     } else {
       call.is_sent = false;
@@ -315,11 +381,7 @@ void Channel::close(const Error& cause) {
   close_cause_ = cause;
   on_closing_();
   output_.clear();
-  while (!calls_.empty()) {
-    // A front end that refuses a connection runs none of its requests.
-    if (cause.code != ECONNRESET && !lineage_id_) calls_.begin()->second.is_sent = false;
-    abandon_call(calls_.begin()->first, cause);
-  }
+  while (!calls_.empty()) abandon_call(calls_.begin()->first, cause);
 }
 
 }  // namespace tgfs::client_protocol

@@ -11,6 +11,7 @@
 #include "base/common/file_descriptor.h"
 #include "runtime/client_protocol/frame.h"
 #include "runtime/client_protocol/messages.h"
+#include "runtime/client_protocol/server_clock.h"
 
 namespace tgfs::client_protocol {
 
@@ -29,9 +30,9 @@ struct CallOptions {
   // continues as the recovery of that write.
   std::function<void()> on_recovery;
   std::function<void(Bytes)> on_shared_payload;  // Precedes the completion. The channel outlives them.
+  // The request waits until its start can be dated by the front end's clock. `on_unknown_outcome` implies it.
+  bool needs_server_time = false;
 };
-
-inline constexpr Duration kNoTimeout = std::chrono::hours(24 * 365 * 10);
 
 // Returns the `timeout` of the path `text`, or the default if that is malformed.
 Duration get_path_timeout(std::string_view text);
@@ -65,7 +66,7 @@ class Channel {
 
   // -1 if the channel is closed. `advance` may replace the descriptor.
   int get_descriptor() const { return close_cause_ ? -1 : stream_.get(); }
-  bool has_output() const { return !output_.empty(); }
+  bool has_output() const { return !output_.empty() && !is_awaiting_server_time_; }
   TimePoint get_wakeup() const { return expiries_.empty() ? kNever : expiries_.begin()->first; }
   // `on_closing` runs before each close of the descriptor, and `on_change` after a change of these three
   // values outside `advance`.
@@ -83,15 +84,17 @@ class Channel {
   bool is_closed() const { return close_cause_.has_value(); }
 
  private:
-  using Frame = std::shared_ptr<const std::string>;
+  using Frame = std::shared_ptr<std::string>;
 
   struct Call {
     Frame frame;
     CallOptions options;
     Completion<std::string_view> on_done;
+    TimePoint start_time;
     TimePoint expiry;
     bool is_sent = false;  // Wholly, on the current connection.
     int loss_count = 0;    // Of the connections that ended after it was sent.
+    bool is_lost = false;  // Its connection has ended, and it is not sent again.
   };
 
   struct Output {
@@ -114,7 +117,11 @@ class Channel {
   // Fails a call whose response will not arrive.
   void abandon_call(CallId id, Error cause);
   void send_hello(uint64_t restore_count);
+  // Sets the times of the first output's header. Returns false if the request must wait for them.
+  bool date_request(Output& output);
   void flush_output();
+  void handle_hello_reply(const HelloRequest::Reply& reply);
+  void handle_progress(CallId id);
   // Returns false at the end of the stream.
   bool receive_input();
   ssize_t receive_message(std::span<char> destination);
@@ -144,7 +151,12 @@ class Channel {
   std::string buffer_;  // Received bytes, of which those from `buffer_offset_` on are not yet in `input_`.
   size_t buffer_offset_ = 0;
   std::shared_ptr<const char> arena_;  // The mapping of the connection's memfd.
+  ServerClock server_clock_;
+  bool has_hello_reply_ = false;  // On the current connection.
+  bool is_awaiting_server_time_ = false;
   CallId hello_id_ = kNoCall;
+  // The pending HelloRequest or ClockRequest, and the time before it was sent.
+  std::optional<std::pair<CallId, TimePoint>> clock_call_;
   uint64_t last_id_ = 0;
   int silent_connection_count_ = 0;  // Successive ones that ended without any response.
 };

@@ -17,6 +17,8 @@ inline constexpr uint64_t kMaxRequestBytes = uint64_t{64} << 20;
 // delay does not turn a partial result into an error. From then on, the front end does not start the call.
 inline constexpr Duration kDeadlineTolerance = std::chrono::milliseconds(250);
 
+inline constexpr Duration kNoTimeout = std::chrono::hours(24 * 365 * 10);
+
 inline constexpr uint64_t kSlotBytes = uint64_t{8} << 20;
 inline constexpr uint32_t kSlotCount = 16;
 
@@ -33,8 +35,10 @@ struct RequestHeader {
   uint64_t version = kVersion;
   uint64_t body_size = 0;
   CallId call = kNoCall;
-  TimePoint start_time;  // On the client's clock.
+  TimePoint start_time;
   Duration timeout{};
+  // Unless it is 0, `start_time` is on the front end's clock, and otherwise on the client's. See ServerClock.
+  uint64_t has_server_time = 0;
 };
 
 // Without a body, it reports the progress of a call that takes several operations, and restarts its timeout.
@@ -47,6 +51,7 @@ struct ResponseHeader {
   // The memfd arrives with the first such header.
   uint32_t shared_size = 0;
   uint32_t slot_index = 0;
+  TimePoint send_time;  // On the front end's clock. 0 in a response of a tunnel or gateway.
 };
 
 // Returns `header`, with the size of `body`, and then `body`.

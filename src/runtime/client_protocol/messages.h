@@ -38,7 +38,8 @@ struct HelloRequest {
     uint32_t lineage_id = 0;
     uint64_t term = 0;
     bool is_forwarded = false;  // Through a standby.
-    TGFS_FIELDS(lineage_id, term, is_forwarded)
+    uint64_t clock_digest = 0;  // See get_clock_digest.
+    TGFS_FIELDS(lineage_id, term, is_forwarded, clock_digest)
   };
 };
 
@@ -97,17 +98,20 @@ struct OpenRequest {
   std::string_view path;
   int flags = 0;
   std::optional<MountCaller> caller;
-  uint64_t client_id = 0;   // Of a caller on another host. Otherwise 0, and its PID gives the ClientId.
+  // Of the caller, by make_client_id. It applies if the front end cannot see the caller's PID.
+  uint64_t client_id = 0;
   uint64_t client_key = 0;  // As in HelloRequest. That of a forked process differs from its connection's.
-  TGFS_FIELDS(new_file, path, flags, caller, client_id, client_key)
+  bool is_remote = false;   // Set by a gateway, whose host does not have the caller.
+  TGFS_FIELDS(new_file, path, flags, caller, client_id, client_key, is_remote)
 
   struct Reply {
     FileTraits traits;
-    uint64_t client_id = 0;      // See ClientId.
-    std::string checkpoint;      // See OpenFile::save_checkpoint.
-    std::string unknown_report;  // Of a write that gets no response. Empty if the file has no reports.
-    JobSurvey survey;            // With a flag of job_survey.h.
-    TGFS_FIELDS(traits, client_id, checkpoint, unknown_report, survey)
+    uint64_t client_id = 0;       // See ClientId.
+    std::string checkpoint;       // See OpenFile::save_checkpoint.
+    std::string unknown_report;   // Of a write that gets no response. Empty if the file has no reports.
+    JobSurvey survey;             // With a flag of job_survey.h.
+    uint64_t last_operation = 0;  // Below the number of each write of the file.
+    TGFS_FIELDS(traits, client_id, checkpoint, unknown_report, survey, last_operation)
   };
 };
 
@@ -210,6 +214,17 @@ struct AbandonChangeRequest {
   std::string_view report;
   TGFS_FIELDS(changed_file, client_id, report)
 
+  using Reply = EmptyReply;
+};
+
+// Answers the progress of a change. The client waits for that anew, as this request's header says.
+struct RenewChangeRequest {
+  uint64_t renewed_call = 0;
+  TGFS_FIELDS(renewed_call)
+};
+
+// Only asks for the time in the header of its response.
+struct ClockRequest {
   using Reply = EmptyReply;
 };
 
@@ -334,7 +349,7 @@ using Request =
                  ClaimGroupRequest, ShareConnectionRequest, ReleaseSlotRequest, BarrierRequest,
                  TopologyRequest, CountersRequest, RemoveDaemonsRequest, ShutDownRequest, GuessJobsRequest,
                  FormatNodesRequest, AddCredentialRequest, ListCredentialsRequest, RevokeCredentialRequest,
-                 UseCredentialRequest>;
+                 UseCredentialRequest, RenewChangeRequest, ClockRequest>;
 
 // The body of a response.
 template <typename Reply>

@@ -11,11 +11,6 @@ namespace {
 
 constexpr uint64_t kWindowBytes = kSlotBytes;
 
-// Distinguishes the process sessions of all hosts, and those from the front end's own.
-uint64_t make_remote_client_id(pid_t pid) {
-  return (std::hash<std::string>()(get_clock_id()) | 1) << 32 | std::max(::getsid(pid), 0);
-}
-
 // More than the 524,288 ranges of a selector take.
 constexpr size_t kMaxSelectionCopyBytes = size_t{16} << 20;
 
@@ -38,7 +33,7 @@ RemoteFile::RemoteFile(Channel& channel, std::string_view path, int flags, bool 
       is_select_file_(is_select_path(path)),
       id_(channel.add_resource([this] { return make_restore_request(); })),
       timeout_(get_path_timeout(path)),
-      has_deferred_work_(!is_select_file_ && !path.ends_with("/ctl") && (flags & O_ACCMODE) != O_RDONLY &&
+      has_deferred_work_(!is_select_file_ && (flags & O_ACCMODE) != O_RDONLY &&
                          (flags & (O_TRUNC | O_CREAT)) != 0) {}
 
 void RemoteFile::open(Channel& channel, std::string_view path, int flags,
@@ -47,19 +42,22 @@ void RemoteFile::open(Channel& channel, std::string_view path, int flags,
   // As GroupOptions::add_lookup_duration.
   const Duration timeout =
       file->timeout_ - std::min(caller ? caller->lookup_duration : Duration(), file->timeout_ * 2 / 3);
-  const uint64_t client_id = channel.is_remote() ? make_remote_client_id(caller ? caller->pid : 0) : 0;
-  channel.start_call(
-      OpenRequest{file->id_, path, flags, caller, client_id, channel.get_client_key()}, {timeout},
-      [file, deadline = Clock::now() + timeout,
-       on_done = std::move(on_done)](Result<OpenRequest::Reply> reply) {
-        if (!reply) return on_done(forward_error(reply));
-        file->open_timeout_ = std::max(deadline - Clock::now(), Duration());
-        file->traits_ = reply->traits;
-        if (file->traits_.is_stream)
-          file->events_ = std::make_shared<EventReader>(file->channel_, file->id_, file->timeout_);
-        file->opened_ = std::move(*reply);
-        on_done(file);
-      });
+  channel.start_call(OpenRequest{file->id_, path, flags, caller, make_client_id(caller ? caller->pid : 0),
+                                 channel.get_client_key()},
+                     {timeout},
+                     [file, deadline = Clock::now() + timeout,
+                      on_done = std::move(on_done)](Result<OpenRequest::Reply> reply) {
+                       if (!reply) return on_done(forward_error(reply));
+                       file->open_timeout_ = std::max(deadline - Clock::now(), Duration());
+                       file->traits_ = reply->traits;
+                       if (file->traits_.has_repeatable_writes) file->has_deferred_work_ = false;
+                       if (file->traits_.is_stream)
+                         file->events_ =
+                             std::make_shared<EventReader>(file->channel_, file->id_, file->timeout_);
+                       file->last_report_number_ = reply->last_operation;
+                       file->opened_ = std::move(*reply);
+                       on_done(file);
+                     });
 }
 
 std::optional<Request> RemoteFile::make_restore_request() const {
@@ -226,7 +224,7 @@ void RemoteFile::apply_change(ChangeRequest request, Completion<uint64_t> on_don
         traits_ = std::move(reply->traits);
         if (kind == ChangeKind::kWrite) is_complete_ = reply->is_complete;
         last_report_number_ = reply->report_number.value_or(last_report_number_);
-        if (reply->report_number)
+        if (reply->report_number && !traits_.is_single_real_file)
           set_report(std::move(response->report), std::to_string(*reply->report_number), reply->error);
         on_done(reply->error ? Result<uint64_t>(tl::unexpected(*reply->error)) : reply->size);
       });
@@ -240,7 +238,8 @@ Error RemoteFile::record_unknown_outcome(Error cause) {
   }
   is_complete_ = false;
   has_refused_write_ = true;
-  channel_.start_call(AbandonChangeRequest{id_, opened_->client_id, report}, {kNoTimeout},
+  channel_.start_call(AbandonChangeRequest{id_, opened_->client_id, report},
+                      {.timeout = kNoTimeout, .needs_server_time = true},
                       [](const Result<EmptyReply>& /*reply*/) {});
   if (!report.empty() && !traits_.is_single_real_file && !traits_.has_mount_writer)
     set_report(report, "last", cause);

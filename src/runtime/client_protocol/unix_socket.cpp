@@ -5,6 +5,8 @@
 
 #include <filesystem>
 
+#include "base/common/digest.h"
+
 namespace tgfs::client_protocol {
 namespace {
 
@@ -54,6 +56,16 @@ const std::string& get_clock_id() {
   static const std::string id = read_file("/proc/sys/kernel/random/boot_id").value_or("") +
                                 std::filesystem::read_symlink("/proc/self/ns/time", error).string();
   return id;
+}
+
+uint64_t get_clock_digest() { return compute_digest(get_clock_id()).low; }
+
+uint64_t make_client_id(pid_t pid) {
+  std::error_code error;
+  static const uint64_t namespace_digest =
+      compute_digest(get_clock_id() + std::filesystem::read_symlink("/proc/self/ns/pid", error).string()).low;
+  const pid_t session = ::getsid(pid);
+  return session < 0 ? 0 : (namespace_digest | 1) << 32 | session;
 }
 
 }  // namespace tgfs::client_protocol

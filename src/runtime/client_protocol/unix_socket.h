@@ -18,5 +18,9 @@ Result<ucred> get_peer_credentials(int descriptor);
 bool is_trusted_peer(int descriptor);
 // Returns a text that is equal in the processes of one boot and time namespace.
 const std::string& get_clock_id();
+uint64_t get_clock_digest();
+// Identifies the process session of `pid`, or with 0 of the caller, among those of all hosts. Returns 0 if
+// there is no such process.
+uint64_t make_client_id(pid_t pid);
 
 }  // namespace tgfs::client_protocol

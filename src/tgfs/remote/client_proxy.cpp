@@ -28,8 +28,7 @@ TimePoint convert_start_time(TimePoint client_time, Duration clock_offset) {
 void remove_host_references(protocol::Request& request) {
   if (auto* hello = std::get_if<protocol::HelloRequest>(&request)) hello->clock_id = protocol::get_clock_id();
   if (auto* read = std::get_if<protocol::ReadRequest>(&request)) read->accepts_shared_payload = false;
-  if (auto* open = std::get_if<protocol::OpenRequest>(&request); open != nullptr && open->caller)
-    open->caller->pid = ::getpid();
+  if (auto* open = std::get_if<protocol::OpenRequest>(&request)) open->is_remote = true;
 }
 
 class ClientProxy final : public StreamFilter {
@@ -104,7 +103,7 @@ class ClientProxy final : public StreamFilter {
     // A policy counts the files of its own stream.
     if (auto* hello = std::get_if<protocol::HelloRequest>(&*request); hello != nullptr && policy_)
       hello->client_key = 0;
-    header.start_time = convert_start_time(header.start_time, clock_offset);
+    if (header.has_server_time == 0) header.start_time = convert_start_time(header.start_time, clock_offset);
     header.timeout = std::clamp(header.timeout, Duration(), protocol::kNoTimeout);
     to_front_end += protocol::encode_frame(header, *request);
   }

@@ -1,5 +1,7 @@
 #include "tgfs/share/guest_policy.h"
 
+#include "runtime/client_protocol/unix_socket.h"
+
 #include <fcntl.h>
 
 #include <algorithm>
@@ -132,7 +134,7 @@ class GuestPolicy final : public remote::RequestPolicy {
     // They only read from an open file, or concern the connection itself.
     if (kIsAnyOf<Message, protocol::HelloRequest, protocol::ReadRequest, protocol::EventsRequest,
                  protocol::VersionRequest, protocol::EarliestTimeRequest, protocol::FormatNodesRequest,
-                 protocol::BarrierRequest>)
+                 protocol::BarrierRequest, protocol::RenewChangeRequest, protocol::ClockRequest>)
       return {};
     return make_error(EACCES,
                       "the credential for the job '{}' allows no query or change of the session itself",
@@ -187,7 +189,7 @@ class GuestPolicy final : public remote::RequestPolicy {
         !status)
       return status;
     request.path = files_.at(id).path;
-    request.client_id = 0;  // The credential has one turn in the queues.
+    request.client_id = protocol::make_client_id(0);  // The credential has one turn in the queues.
     // Only a client with few files may use the memory that is kept for `ctl`.
     request.caller = request.caller.value_or(protocol::MountCaller{});
     request.caller->open_file_count = kMaxGuestFileCount;

@@ -1,7 +1,5 @@
 #include "vfs/namespace/file_system.h"
 
-#include <unistd.h>
-
 #include "base/common/event_log.h"
 #include "protocol/overlay/layout.h"
 #include "vfs/namespace/distributed_subtree.h"
@@ -175,8 +173,7 @@ void FileSystem::open_file(std::string_view path, int flags, Callback<OpenFilePo
                            const OpenCaller& caller) {
   if (auto* list = find_wait_list(path))
     return list->push_back([=, this, text = std::string(path)] { open_file(text, flags, on_done, caller); });
-  const ClientId client_id =
-      caller.client_id != 0 || caller.pid <= 0 ? caller.client_id : std::max(getsid(caller.pid), 0);
+  const ClientId client_id = caller.client_id;
   on_done = [client_id, excerpt = std::string(path.substr(0, kMaxLoggedPathBytes)),
              report = std::move(on_done)](Result<OpenFilePointer> file) {
     if (!file && file.error().code != ENOENT)
@@ -194,10 +191,6 @@ void FileSystem::open_file(std::string_view path, int flags, Callback<OpenFilePo
   if ((flags & kNameFlag) != 0 && (route ? !has_members(*route) : route.error().code == ENOENT))
     return on_done(make_fixed_name_error(path));
   if (!route) return on_done(forward_error(route));
-  if (route->subtree == &context_->results && has_literal_component(route->path, 1, "last")) {
-    if (const auto operation = context_->results.find_last_operation(client_id))
-      route->path.components[1].text = std::to_string(*operation);
-  }
   // The nodes keep at least half of the timeout.
   route->path.options.add_lookup_duration(caller.lookup_duration);
   route->path.options.will_apply_open_flags = caller.will_apply_open_flags && is_opened_for_writing(flags) &&
@@ -224,7 +217,8 @@ Result<OpenFilePointer> FileSystem::restore_file(std::string_view path, int flag
   if (!saved.checkpoint.empty()) {
     route->path.options.client_id = saved.client_id;
     file = restore_member_file(context_, route->path.options, saved.checkpoint);
-  } else if (!has_members(*route) && !has_literal_component(route->path, 1, "last")) {
+  } else if (!has_members(*route)) {
+    if (route->subtree == &context_->results) route->path.components.back().text = saved.state;
     route->subtree->open_file(route->path, flags, [&file](Result<OpenFilePointer> opened) {  // Ends at once.
       if (opened) file = std::move(opened);
     });
@@ -235,11 +229,9 @@ Result<OpenFilePointer> FileSystem::restore_file(std::string_view path, int flag
   return (*file)->restore_state(saved.state, saved.has_read).and_then([&] { return file; });
 }
 
-// The operation numbers of a front end count up from its start time, more slowly than the clock.
-void FileSystem::add_unknown_report(std::string_view report, ClientId client_id) {
-  const uint64_t number = std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
-  context_->results.add_report(number, Chunks{make_bytes(std::string(report))}, client_id);
-}
+uint64_t FileSystem::allocate_operation_number() { return context_->service.allocate_operation_number(); }
+
+ResultStore& FileSystem::get_results() { return context_->results; }
 
 void FileSystem::close_unclaimed_groups(uint64_t client_key) {
   context_->service.close_unclaimed_groups(client_key);

@@ -14,15 +14,15 @@ namespace tgfs {
 
 class Subtree;
 class GroupsSubtree;
+class ResultStore;
 struct FileContext;
 
 // What an open needs to know about its caller.
 struct OpenCaller {
   Duration lookup_duration{};  // How long it has already waited.
-  pid_t pid = 0;               // 0 if unknown.
   size_t open_file_count = 0;
   bool will_apply_open_flags = false;  // It calls OpenFile::apply_open_flags within the open's timeout.
-  ClientId client_id = 0;              // Unless it is 0, it replaces that of `pid`.
+  ClientId client_id = 0;
 };
 
 // What a client has kept of an open file. See OpenFile::save_checkpoint.
@@ -60,8 +60,8 @@ class FileSystem {
   Result<OpenFilePointer> restore_file(std::string_view path, int flags, const SavedFile& saved);
   // See GroupService.
   void close_unclaimed_groups(uint64_t client_key);
-  // Adds the report of a write whose client got no response to `results/`.
-  void add_unknown_report(std::string_view report, ClientId client_id);
+  uint64_t allocate_operation_number();
+  ResultStore& get_results();
   // Calls OpenFile::finish after the last close of `file` has returned. Until that has ended, the operations
   // on paths that it may affect wait.
   void finish_closed_file(std::string_view path, const OpenFilePointer& file);

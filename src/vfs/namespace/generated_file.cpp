@@ -8,7 +8,15 @@ constexpr uint64_t kMaxReportBytes = 4 << 10;
 
 class FunctionFile final : public GeneratedFile {
  public:
-  explicit FunctionFile(std::function<Result<Chunks>()> generate) : generate_(std::move(generate)) {}
+  FunctionFile(std::function<Result<Chunks>()> generate, std::string identity)
+      : generate_(std::move(generate)), identity_(std::move(identity)) {}
+
+  std::string save_state() const override { return identity_; }
+  Status restore_state(std::string_view state, bool has_read) override {
+    if (state != identity_)
+      return make_error(ESTALE, "the file was lost with its front end, and its path names another one now");
+    return GeneratedFile::restore_state({}, has_read);
+  }
 
  private:
   void generate_content(Callback<ChunkedContent> on_done) override {
@@ -22,6 +30,7 @@ class FunctionFile final : public GeneratedFile {
   }
 
   std::function<Result<Chunks>()> generate_;
+  std::string identity_;
 };
 
 }  // namespace
@@ -38,8 +47,8 @@ void GeneratedFile::read(uint64_t offset, uint64_t size, Callback<ChunkedContent
   });
 }
 
-OpenFilePointer create_generated_file(std::function<Result<Chunks>()> generate) {
-  return std::make_shared<FunctionFile>(std::move(generate));
+OpenFilePointer create_generated_file(std::function<Result<Chunks>()> generate, std::string identity) {
+  return std::make_shared<FunctionFile>(std::move(generate), std::move(identity));
 }
 
 }  // namespace tgfs

@@ -35,7 +35,8 @@ inline tl::unexpected<Error> make_lost_content_error(uint64_t offset) {
       offset);
 }
 
-// Returns a read-only file whose content `generate` produces at once.
-OpenFilePointer create_generated_file(std::function<Result<Chunks>()> generate);
+// Returns a read-only file whose content `generate` produces at once. `identity` is its saved state, so a
+// later front end restores it only as a file with the same one.
+OpenFilePointer create_generated_file(std::function<Result<Chunks>()> generate, std::string identity = {});
 
 }  // namespace tgfs

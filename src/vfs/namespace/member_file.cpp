@@ -83,7 +83,6 @@ class MemberFile final : public GeneratedFile {
   }
 
   MountWriter* find_mount_writer() override { return mount_writer_.get(); }
-  void cancel_writes() override { is_canceled_ = true; }
 
   void sync(Callback<void> on_done) override {
     send_without_report({.mode = WriteMode::kSync}, [on_done = std::move(on_done)](const Status& status) {
@@ -236,6 +235,15 @@ class MemberFile final : public GeneratedFile {
     is_complete_ = true;
     if (size > kMaxWriteBytes && !is_single_real_file())
       return make_error(EFBIG, "a write takes at most {} bytes, got {}", kMaxWriteBytes, size);
+    // Invariant: a write to one file that is certain to fail has no effect, because its caller may repeat it.
+    if (const Undecided undecided =
+            traits_.is_group ? Undecided() : group_.get_service().get_undecided(group_.get_handle());
+        !undecided.empty()) {
+      return make_error(EHOSTUNREACH,
+                        "nothing was written, because another process may claim the rank; to write to the "
+                        "known one, name it by a selector, as in `@RANK`; {}",
+                        format_undecided(undecided));
+    }
     return {};
   }
 
@@ -285,10 +293,8 @@ class MemberFile final : public GeneratedFile {
                                       start_time = start_time.value_or(Clock::now()),
                                       on_done = std::move(on_done)](const Result<Report>& report) {
       if (!report) return on_done(forward_error(report));
-      if (!data.view.empty() && report->ok_count > 0) {
-        if (is_canceled_) return on_done(make_error(ECANCELED, "the client left before offset {}", end));
+      if (!data.view.empty() && report->ok_count > 0)
         return write_parts(mode, end, data, start_time, on_done);
-      }
       if (!report->member_error && mode != WriteMode::kStage) state_.is_truncation_pending = false;
       on_done(record_report(*report));
     });
@@ -315,11 +321,10 @@ class MemberFile final : public GeneratedFile {
   }
 
   Status record_report(const Report& report) {
-    const std::shared_ptr<StoredReport> stored = store_report(report);
+    report_ = store_report(report);
     state_.has_written = true;
     if (!is_single_real_file()) {
       is_complete_ = report.is_complete();
-      report_ = stored;
       clear_content();
     }
     if (report.is_complete()) return {};
@@ -347,7 +352,6 @@ class MemberFile final : public GeneratedFile {
   bool is_prefetching_ = false;
   std::vector<Callback<void>> waiting_reads_;  // For the prefetch.
   WriteState state_;
-  bool is_canceled_ = false;
   bool is_complete_ = true;
   std::optional<Error> read_failure_;
   std::shared_ptr<const StoredReport> report_;  // Until `take_report`.

@@ -43,7 +43,6 @@ class NameFile final : public OpenFile {
     });
   }
 
-  void cancel_writes() override { is_canceled_ = true; }
   const ScopedGroup* find_group() const override { return &group_; }
   bool is_complete() const override { return is_complete_; }
   std::shared_ptr<const StoredReport> take_report() override { return std::move(report_); }
@@ -53,7 +52,6 @@ class NameFile final : public OpenFile {
 
   // A check takes at most half of the remaining time.
   void send_command(Phase phase, bool accepts_no_work, std::function<void(const Report&)> on_report) {
-    if (is_canceled_) return end_write(make_error(ECANCELED, "the client has left"));
     const Duration remaining = std::max(deadline_.value_or(TimePoint()) - Clock::now(), Duration());
     GroupService& service = group_.get_service();
     service.set_write_wait(group_.get_handle(),
@@ -106,7 +104,6 @@ class NameFile final : public OpenFile {
   Callback<void> on_done_;
   std::optional<TimePoint> deadline_;  // Set from the write on.
   bool needs_every_member_ = false;
-  bool is_canceled_ = false;
   bool is_complete_ = true;
   std::optional<Error> refusal_;  // Of the member for which the change is canceled.
   std::shared_ptr<const StoredReport> report_;

@@ -14,7 +14,7 @@ class MountWriter;
 class ScopedGroup;
 struct StoredReport;
 
-// The process session, as in getsid(2), of a client. 0 if unknown.
+// The host and process session, as in getsid(2), of a client. 0 if unknown.
 using ClientId = uint64_t;
 
 struct OpenSettings {
@@ -38,8 +38,6 @@ class OpenFile : public std::enable_shared_from_this<OpenFile> {
   // Null unless apply_open_flags has opened real files for writing. It then takes the writes instead of
   // `write`.
   virtual MountWriter* find_mount_writer() { return nullptr; }
-  // Sends no further part of a pending write.
-  virtual void cancel_writes() {}
   // Declares that no client awaits the pending reads, so that they delay no other operation.
   virtual void abandon_reads() {}
   // Flushes a real file to storage.
@@ -72,8 +70,8 @@ class OpenFile : public std::enable_shared_from_this<OpenFile> {
   virtual bool is_complete() const { return true; }
   // Why the latest content is partial, if it has no header that says so.
   virtual std::optional<Error> get_read_failure() const { return std::nullopt; }
-  // Returns the report of the write that has just ended, once, if the descriptor's next reads are to return
-  // it.
+  // Returns the report of the write that has just ended, once. The descriptor's next reads return it,
+  // unless it is a single real file.
   virtual std::shared_ptr<const StoredReport> take_report() { return nullptr; }
   // False if a write depends on the outcome of the previous one, which must therefore be known.
   virtual bool has_repeatable_writes() const { return true; }

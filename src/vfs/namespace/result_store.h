@@ -1,7 +1,9 @@
 // `results/`: the reports of the latest writes.
+//
+// Invariant: for a client that has written, `last` is the report of its latest write, or an error.
 #pragma once
 
-#include <deque>
+#include <map>
 
 #include "base/common/chunked_content.h"
 #include "vfs/namespace/subtree.h"
@@ -16,26 +18,57 @@ struct StoredReport {
 
 class ResultStore final : public Subtree {
  public:
+  // Of the clients whose latest report is gone. Beyond that, no client gets another's report as `last`.
+  static constexpr size_t kMaxLostClientCount = 4096;
+
   // Starts with the reports in `journal`.
   ResultStore(std::shared_ptr<MemoryBudget> budget, std::shared_ptr<StateJournal> journal);
 
-  // The write has happened, so its report is never refused. The oldest reports are dropped beyond 1/32
-  // of the budget.
+  // The write has happened, so its report is never refused. The oldest reports are dropped beyond 1/32 of the
+  // budget, and the clients' latest ones only beyond half of that.
   std::shared_ptr<StoredReport> add_report(uint64_t operation, const ChunkedContent& content,
                                            ClientId client_id);
-  // Returns the operation number of the client's latest report.
-  std::optional<uint64_t> find_last_operation(ClientId client_id) const;
+  // For a write that returned without a response at `return_time`. `operation` is a new number.
+  void add_unknown_report(uint64_t operation, std::string_view content, ClientId client_id,
+                          TimePoint return_time);
+  // For a write of which only a part has arrived.
+  void record_lost_write(ClientId client_id);
+  // The result stands for a writable file of a client that may exit before it has passed on an unknown
+  // report. After a crash, the client has no `last` until it restores a file or writes again.
+  std::shared_ptr<const void> add_writer(ClientId client_id, bool is_restored);
 
   void stat_path(const Path& path, Callback<FileStatus> on_done) override;
   void list_directory(const Path& path, Callback<Listing> on_done) override;
+  // The saved state of the file is the number of its report.
   void open_file(const Path& path, int flags, Callback<OpenFilePointer> on_done) override;
 
  private:
-  Result<std::shared_ptr<StoredReport>> find_report(const Path& path) const;
+  struct Client {
+    std::optional<uint64_t> last_index;        // In `reports_`.
+    TimePoint return_time = TimePoint::min();  // Of that write.
+    uint64_t min_operation = 0;                // Its earlier writes have returned without a response.
+    size_t writer_count = 0;
+    bool has_lost_report = false;
+    bool has_lost_writer = false;  // With an earlier front end.
+    std::string_view saved_state;  // Empty without a record in the journal.
+  };
 
-  std::deque<std::shared_ptr<StoredReport>> reports_;  // In order of completion.
+  std::shared_ptr<StoredReport> insert_report(uint64_t operation, const ChunkedContent& content,
+                                              ClientId client_id, bool is_last);
+  void drop_old_reports();
+  void set_last_index(Client& client, std::optional<uint64_t> index);
+  // Saves the client's state in the journal, and forgets a client that has none.
+  void save_client(ClientId client_id);
+  Result<std::shared_ptr<StoredReport>> find_report(const Path& path) const;
+  Result<std::shared_ptr<StoredReport>> find_last_report(const Path& path) const;
+
+  std::map<uint64_t, std::shared_ptr<StoredReport>> reports_;  // By index, in order of completion.
+  std::map<ClientId, Client> clients_;
   uint64_t total_bytes_ = 0;
-  uint64_t added_count_ = 0;  // Including those of earlier front ends. It is the key in the journal.
+  uint64_t last_report_bytes_ = 0;  // Of the clients' latest reports.
+  size_t last_report_count_ = 0;
+  uint64_t next_index_ = 0;  // Continues that of earlier front ends. It is the key in the journal.
+  bool has_forgotten_clients_ = false;
   std::shared_ptr<MemoryBudget> budget_;
   std::shared_ptr<StateJournal> journal_;
 };

@@ -14,12 +14,8 @@ namespace protocol = client_protocol;
 constexpr Duration kClientCheckInterval = std::chrono::seconds(1);
 // A mount that is stopped delays other clients at most this long.
 constexpr Duration kBarrierTimeout = std::chrono::milliseconds(500);
-
-// A waiting write would overwrite what other clients write from now on.
-void cancel_writes(OpenFile& file) {
-  file.cancel_writes();
-  if (const ScopedGroup* group = file.find_group()) group->get_service().cancel_writes(group->get_handle());
-}
+// Nor does it take more than this fraction of what remains of a call's timeout.
+constexpr int kBarrierTimeoutDivisor = 4;
 
 // The operation that `call` starts now has the rest of the call's timeout.
 void deduct_wait(const ClientCall& call, const OpenFile& file) {
@@ -78,12 +74,12 @@ void ClientConnection::check_client() {
 }
 
 void ClientConnection::release_resources() {
+  change_expiries_.revoke_all_changes();
   const std::map files = std::exchange(files_, {});
   read_only_file_count_ = 0;
   for (const auto& [id, entry] : files) {
-    if (entry.file) cancel_writes(**entry.file);
-  }
-  for (const auto& [id, entry] : files) {
+    if (entry.writer && stream_.has_unfinished_request())
+      context_.file_system.get_results().record_lost_write((*entry.file)->get_client_id());
     if (entry.file) (*entry.file)->abandon_reads();
   }
   // Another client may have removed a group already.
@@ -111,6 +107,20 @@ ClientConnection::FileEntry& ClientConnection::add_file(protocol::FileId id, std
   return files_[id] = {.path = std::string(is_mount_ && !is_read_only ? path : ""),
                        .is_read_only = is_read_only,
                        .flags = flags};
+}
+
+// A mount outlasts its callers, and so passes on the report of each write that has timed out.
+void ClientConnection::set_file(FileEntry& entry, const OpenFilePointer& file, bool is_restored) {
+  entry.file = file;
+  if (!is_mount_ && !entry.is_read_only && file->find_group() != nullptr)
+    entry.writer = context_.file_system.get_results().add_writer(file->get_client_id(), is_restored);
+}
+
+// The PID namespace of the front end gives a process session one ID in all containers of this host.
+ClientId ClientConnection::identify_caller(const protocol::OpenRequest& request) const {
+  const pid_t pid = request.caller ? request.caller->pid : client_pid_;
+  const ClientId id = is_remote_ || request.is_remote || pid <= 0 ? 0 : protocol::make_client_id(pid);
+  return id != 0 ? id : request.client_id;
 }
 
 void ClientConnection::remove_file(protocol::FileId id) {
@@ -161,10 +171,10 @@ bool ClientConnection::has_unfinished_file(std::string_view path) const {
          });
 }
 
-void ClientConnection::start_barrier(std::function<void()> task) {
+void ClientConnection::start_barrier(Duration max_duration, std::function<void()> task) {
   const protocol::BarrierRequest request{++last_barrier_id_};
   auto timer = context_.loop.create_timer([this, request] { handle_request({}, request); });
-  timer->set_expiry(Clock::now() + kBarrierTimeout);
+  timer->set_expiry(Clock::now() + std::min(max_duration, kBarrierTimeout));
   barriers_[request.id] = {std::move(task), std::move(timer)};
   stream_.send_response(
       protocol::kBarrierCall,
@@ -196,9 +206,10 @@ void ClientConnection::dispatch_request(const ClientCall& call, std::string_view
           continue;
         std::set<ClientConnection*> mounts = passed_mounts;
         mounts.insert(mount);
-        return mount->start_barrier([this, self = weak_from_this(), call, text = std::string(body), mounts] {
-          if (!self.expired()) dispatch_request(call, text, mounts);
-        });
+        return mount->start_barrier((call.timeout - call.get_wait_duration()) / kBarrierTimeoutDivisor,
+                                    [this, self = weak_from_this(), call, text = std::string(body), mounts] {
+                                      if (!self.expired()) dispatch_request(call, text, mounts);
+                                    });
       }
     }
     if constexpr (requires { request.file; }) {
@@ -233,8 +244,8 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::He
     pending_restore_count_ = request.restore_count;
     if (pending_restore_count_ == 0 && client_key_ != 0)
       context_.file_system.close_unclaimed_groups(client_key_);
-    return send_reply(call,
-                      protocol::HelloRequest::Reply{lineage_id, context_.session.get_term(), is_remote_});
+    return send_reply(call, protocol::HelloRequest::Reply{lineage_id, context_.session.get_term(), is_remote_,
+                                                          protocol::get_clock_digest()});
   }
   stream_.ignore_requests();
   send_status(call,
@@ -276,13 +287,10 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::Op
   const int flags = request.flags;
   const bool is_writable = is_opened_for_writing(flags);
   opener_pid_ = stream_.get_sender_pid();
-  OpenCaller caller{.pid = client_pid_,
-                    .open_file_count = files_.size() - (is_writable ? read_only_file_count_ : 0)};
+  OpenCaller caller{.open_file_count = files_.size() - (is_writable ? read_only_file_count_ : 0)};
   if (const std::optional<protocol::MountCaller>& program = request.caller)
-    caller = {program->lookup_duration, program->pid, program->open_file_count,
-              program->will_apply_open_flags};
-  if (is_remote_) caller.pid = client_pid_;
-  caller.client_id = request.client_id;
+    caller = {program->lookup_duration, program->open_file_count, program->will_apply_open_flags};
+  caller.client_id = identify_caller(request);
   caller.lookup_duration += call.get_wait_duration();
   add_file(request.new_file, request.path, flags);
   const auto reply = [this, call, flags, is_writable, id = request.new_file,
@@ -290,7 +298,7 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::Op
     const auto found = files_.find(id);
     if (found == files_.end())
       return send_status(call, make_error(ECANCELED, "the client has closed the file"));
-    found->second.file = file;
+    set_file(found->second, file, /*is_restored=*/false);
     if (const ScopedGroup* group = file->find_group())
       group->get_service().set_client_key(group->get_handle(), client_key);
     // For such a file, this has no effect on the nodes, and saves the mount a round trip.
@@ -298,7 +306,8 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::Op
       file->apply_open_flags({flags}, [](const Status& /*status*/) {});
     send_reply(call, protocol::OpenRequest::Reply{
                          describe_file(*file, flags), file->get_client_id(), file->save_checkpoint(),
-                         is_writable ? render_unknown_report(*file) : "", get_survey(*file, flags)});
+                         is_writable ? render_unknown_report(*file) : "", get_survey(*file, flags),
+                         is_writable ? context_.file_system.allocate_operation_number() : 0});
   };
   extend_waiting_call(call, request.path);
   context_.file_system.open_file(request.path, flags, make_callback<OpenFilePointer>(call, reply), caller);
@@ -308,8 +317,10 @@ void ClientConnection::handle_request(const ClientCall& /*call*/, const protocol
   const auto inherited = inherited_files_.extract(request.new_file);
   if (const ScopedGroup* group = inherited ? inherited.mapped()->find_group() : nullptr)
     group->get_service().allow_restore(group->get_handle());
-  add_file(request.new_file, request.path, request.flags).file = context_.file_system.restore_file(
+  FileEntry& entry = add_file(request.new_file, request.path, request.flags);
+  entry.file = context_.file_system.restore_file(
       request.path, request.flags, {request.client_id, request.checkpoint, request.state, request.has_read});
+  if (entry.file) set_file(entry, *entry.file, /*is_restored=*/true);
   if (pending_restore_count_ > 0 && --pending_restore_count_ == 0 && client_key_ != 0)
     context_.file_system.close_unclaimed_groups(client_key_);
 }
@@ -319,9 +330,19 @@ void ClientConnection::handle_request(const ClientCall& /*call*/, const protocol
 }
 
 void ClientConnection::handle_request(const ClientCall& call, const protocol::AbandonChangeRequest& request) {
-  if (const auto found = files_.find(request.changed_file); found != files_.end() && found->second.file)
-    cancel_writes(**found->second.file);
-  if (!request.report.empty()) context_.file_system.add_unknown_report(request.report, request.client_id);
+  change_expiries_.revoke_changes(request.changed_file);
+  if (!request.report.empty()) {
+    context_.file_system.get_results().add_unknown_report(context_.file_system.allocate_operation_number(),
+                                                          request.report, request.client_id, call.start_time);
+  }
+  send_status(call, {});
+}
+
+void ClientConnection::handle_request(const ClientCall& call, const protocol::RenewChangeRequest& request) {
+  change_expiries_.renew_change(request.renewed_call, call.get_expiry());
+}
+
+void ClientConnection::handle_request(const ClientCall& call, const protocol::ClockRequest& /*request*/) {
   send_status(call, {});
 }
 
@@ -372,12 +393,18 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::Ch
     if (request.tag.id != 0) return send_status(call, make_error(EINVAL, "this change takes no tag"));
     stream_.report_progress(call);
   }
+  if (const ScopedGroup* group = file->find_group()) {
+    group->get_service().set_write_expiry(
+        group->get_handle(), change_expiries_.add_change(call.id, request.file, call.get_expiry(),
+                                                         !file->has_repeatable_writes()));
+  }
   set_write_tag(*file, request.tag);
   deduct_wait(call, *file);
   apply_change(
       *file, request,
       [this, call, self = weak_from_this(), file, flags = entry.flags](const Result<uint64_t>& size) {
         if (self.expired()) return;
+        change_expiries_.remove_change(call.id);
         const std::shared_ptr<const StoredReport> report = file->take_report();
         send_reply(call,
                    protocol::ChangeRequest::Reply{size ? std::nullopt : std::optional(size.error()),

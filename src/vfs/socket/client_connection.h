@@ -6,6 +6,7 @@
 
 #include "runtime/client_protocol/messages.h"
 #include "vfs/namespace/file_system.h"
+#include "vfs/socket/change_expiries.h"
 #include "vfs/socket/credential_registry.h"
 #include "vfs/socket/frame_stream.h"
 #include "vfs/socket/payload_arena.h"
@@ -45,6 +46,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
     std::string path;           // Only of a mount's file that is open for writing.
     bool is_read_only = false;  // It then takes nothing of the memory that is kept for `ctl`.
     int flags = 0;
+    std::shared_ptr<const void> writer;  // See ResultStore::add_writer.
   };
 
   void release_resources();
@@ -53,6 +55,8 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   // A forked child may keep the socket open after the client has exited.
   void check_client();
   FileEntry& add_file(client_protocol::FileId id, std::string_view path, int flags);
+  void set_file(FileEntry& entry, const OpenFilePointer& file, bool is_restored);
+  ClientId identify_caller(const client_protocol::OpenRequest& request) const;
   void remove_file(client_protocol::FileId id);
   // A call that waits for the last close of another file has its whole timeout after that.
   void extend_waiting_call(const ClientCall& call, std::string_view path);
@@ -60,7 +64,8 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   bool has_unfinished_file(std::string_view path) const;
   // The kernel tells a mount of a last close only after that has returned. Runs `task` when this mount has
   // passed on those so far.
-  void start_barrier(std::function<void()> task);
+  // `max_duration` is the caller's limit for that wait.
+  void start_barrier(Duration max_duration, std::function<void()> task);
   // A request first passes a barrier of each mount that needs one, except for `passed_mounts`.
   void dispatch_request(const ClientCall& call, std::string_view body,
                         const std::set<ClientConnection*>& passed_mounts = {});
@@ -73,6 +78,8 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   void handle_request(const ClientCall& call, const client_protocol::RestoreRequest& request);
   void handle_request(const ClientCall& call, const client_protocol::DiscardRequest& request);
   void handle_request(const ClientCall& call, const client_protocol::AbandonChangeRequest& request);
+  void handle_request(const ClientCall& call, const client_protocol::RenewChangeRequest& request);
+  void handle_request(const ClientCall& call, const client_protocol::ClockRequest& request);
   void handle_request(const ClientCall& call, const client_protocol::MakeDirectoryRequest& request);
   void handle_request(const ClientCall& call, const client_protocol::RemoveDirectoryRequest& request);
   void handle_request(const ClientCall& call, const client_protocol::TemporaryGroupRequest& request);
@@ -126,6 +133,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   std::map<client_protocol::FileId, FileEntry> files_;
   // Those of the previous connection. They keep their groups open until the restores have arrived.
   std::map<client_protocol::FileId, OpenFilePointer> inherited_files_;
+  ChangeExpiries change_expiries_;
   size_t read_only_file_count_ = 0;
   std::set<std::string> temporary_groups_;
   std::unique_ptr<Timer> client_check_timer_;

@@ -22,6 +22,8 @@ constexpr uint64_t kMaxInputBytesPerTurn = uint64_t{1} << 20;
 constexpr size_t kMaxQueuedResponseCount = 1024;
 constexpr Duration kReservationRetryInterval = std::chrono::milliseconds(5);
 constexpr Duration kMinProgressInterval = std::chrono::milliseconds(20);
+// The client then always awaits a change for as long as the front end awaits a late node.
+constexpr int kProgressIntervalDivisor = 5;
 
 namespace {
 
@@ -132,11 +134,19 @@ bool FrameStream::receive_input() {
   }
 }
 
-ClientCall FrameStream::make_call(const RequestHeader& header) {
+bool FrameStream::has_unfinished_request() const {
+  RequestHeader header;
+  if (input_.size() < sizeof header) return !input_.empty();
+  std::memcpy(&header, input_.data(), sizeof header);
+  return header.call != kNoCall;
+}
+
+// The times of a guest can have any value.
+ClientCall FrameStream::make_call(const RequestHeader& header) const {
   const TimePoint now = Clock::now();
-  if (header.call == kNoCall) return {.start_time = now};
-  clock_offset_ = std::min(clock_offset_.value_or(Duration::max()), now - header.start_time);
-  return {header.call, header.start_time + (has_same_clock_ ? Duration() : *clock_offset_), header.timeout};
+  const bool is_dated = header.has_server_time != 0 || (has_same_clock_ && header.call != kNoCall);
+  return {header.call, is_dated ? std::clamp(header.start_time, now - client_protocol::kNoTimeout, now) : now,
+          header.timeout};
 }
 
 bool FrameStream::admit_request(const RequestHeader& header) {
@@ -167,7 +177,7 @@ void FrameStream::deliver_request(const RequestHeader& header) {
   const ClientCall call = make_call(header);
   Status status = std::exchange(admission_status_, {}).value_or(Status());
   // Invariant: a call for which its client no longer waits does not start.
-  if (call.id != kNoCall && call.get_wait_duration() >= call.timeout + client_protocol::kDeadlineTolerance)
+  if (call.id != kNoCall && Clock::now() >= call.get_expiry())
     status =
         make_error(ETIMEDOUT, "the request arrived after its timeout of {}", format_duration(call.timeout));
   input_memory_.force_size(input_.size());
@@ -180,7 +190,7 @@ void FrameStream::deliver_request(const RequestHeader& header) {
 }
 
 void FrameStream::report_progress(const ClientCall& call) {
-  const Duration interval = std::max(call.timeout / 2, kMinProgressInterval);
+  const Duration interval = std::max(call.timeout / kProgressIntervalDivisor, kMinProgressInterval);
   const auto& timer = progress_timers_[call.id] = loop_.create_timer([this, id = call.id, interval] {
     progress_timers_.at(id)->set_expiry(Clock::now() + interval);
     queue_frame(client_protocol::encode_frame(ResponseHeader{.call = id}, std::monostate{}), {});
@@ -196,6 +206,8 @@ void FrameStream::send_response(client_protocol::CallId id, std::string frame, c
 }
 
 void FrameStream::queue_frame(std::string frame, const ChunkedContent& payload, FileDescriptor attachment) {
+  const TimePoint send_time = Clock::now();
+  std::memcpy(&frame[offsetof(ResponseHeader, send_time)], &send_time, sizeof send_time);
   const uint64_t storage_bytes = frame.size() + std::min(payload.size(), kPayloadSliceBytes);
   output_memory_.force_size(output_memory_.size() + storage_bytes);
   output_.push_back({{make_bytes(std::move(frame))}, payload, storage_bytes, std::move(attachment)});

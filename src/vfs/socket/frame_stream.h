@@ -27,6 +27,8 @@ struct ClientCall {
   Duration timeout{};
 
   Duration get_wait_duration() const { return Clock::now() - start_time; }
+  // The client waits at least until then.
+  TimePoint get_expiry() const { return start_time + timeout + client_protocol::kDeadlineTolerance; }
 };
 
 class FrameStream {
@@ -40,7 +42,7 @@ class FrameStream {
   FrameStream& operator=(const FrameStream&) = delete;
   ~FrameStream();
 
-  // Without `has_same_clock`, the fastest request so far gives the offset of the client's clock. The requests
+  // Without `has_same_clock`, a request that its client has not dated starts at its arrival. The requests
   // of a mount belong to many programs, so none of them waits in the socket for memory.
   void configure_client(bool has_same_clock, bool is_mount);
   // `frame` is the output of `encode_frame`. The payload follows it, and is not copied.
@@ -50,6 +52,8 @@ class FrameStream {
   void report_progress(const ClientCall& call);
   // Runs no further request. The client closes the connection when it has the cause.
   void ignore_requests() { is_ignoring_requests_ = true; }
+  // Whether the start of a call has arrived, but the call has not run.
+  bool has_unfinished_request() const;
   // Returns the process that sent the latest request, or 0 if it is unknown.
   pid_t get_sender_pid() const { return sender_pid_; }
 
@@ -65,7 +69,7 @@ class FrameStream {
   ssize_t receive_bytes(std::span<char> buffer);
   // Returns false if the connection has ended.
   bool receive_input();
-  ClientCall make_call(const client_protocol::RequestHeader& header);
+  ClientCall make_call(const client_protocol::RequestHeader& header) const;
   // Returns false if the request must wait in the socket.
   bool admit_request(const client_protocol::RequestHeader& header);
   void deliver_request(const client_protocol::RequestHeader& header);
@@ -87,7 +91,6 @@ class FrameStream {
   std::unique_ptr<Timer> retry_timer_;
   std::string input_;
   std::deque<Response> output_;
-  std::optional<Duration> clock_offset_;  // This process's clock minus the client's.
   pid_t sender_pid_ = 0;
   bool has_same_clock_ = false;
   bool is_mount_ = false;

@@ -2,7 +2,6 @@
 # A guest has `ctl` and `status` open, and the owner revokes the credential. Its open files then fail with EKEYREJECTED.
 # A `stop`, which reaches nobody, raises WriteError with every member `unknown`, and all later calls give ENOTCONN, so
 # the program never learns the cause. With trigger=0 its only call is a read.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 start_session --simulate 1 --ranks-per-node 2
@@ -21,4 +20,4 @@ for call in [lambda: control.write("stop")] * int(sys.argv[1]) + [status.read]:
         print(errno.errorcode[error.errno], error)
 END
 run_command python3 client.py "$trigger"
-check_known_issue expect_equal "calls without EKEYREJECTED in <$output>" 0 "$(grep -vc '^EKEYREJECTED' <<< "$output" || true)"
+expect_equal "calls without EKEYREJECTED in <$output>" 0 "$(grep -vc '^EKEYREJECTED' <<< "$output" || true)"

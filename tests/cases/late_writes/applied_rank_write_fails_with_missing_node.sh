@@ -3,7 +3,6 @@
 # may be refused instead. Here a node without any rank of the PyTorch job is down.
 # user: root
 # packages: fuse3
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 
@@ -26,4 +25,4 @@ for _ in 1 2; do
   sleep 0.2
 done
 sleep 0.3
-check_known_issue expect_equal 'signals, with one retry after an error' "$success_count" "$(wc -l < signals)"
+expect_equal 'signals, with one retry after an error' "$success_count" "$(wc -l < signals)"

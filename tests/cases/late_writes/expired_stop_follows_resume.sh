@@ -6,7 +6,6 @@
 # far, and thus for one that has not waited.
 # user: root
 # packages: fuse3 procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/front_end_hosts.sh"
 trigger=1
@@ -21,10 +20,10 @@ exec 3<> mnt/jobs/sim/@all:timeout=1s/ctl
 echo stop >&3 || echo "the stop has returned with an error"
 sleep 2
 run_command ./on_primary tgfs write jobs/sim/@all/ctl resume
-check_known_issue expect_status 0
+expect_status 0
 connect_host standby
 wait_until has_counter standby standbys 1
 sleep 2
 run_command ./on_primary tgfs read jobs/sim/@all:field=state/status
-check_known_issue expect_output '^complete'
-check_known_issue reject_output stopped
+expect_output '^complete'
+reject_output stopped

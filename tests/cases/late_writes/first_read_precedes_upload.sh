@@ -3,7 +3,6 @@
 # stack, writes the file's last byte through `upload/`, and reads after the rank has reported that it has moved on.
 # Within 10 ms of the open, it gets the stack from before its write.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 
@@ -49,4 +48,4 @@ for _ in range(30):
 print("stale reads:", stale_count)
 END
 run_command python3 client.py "$( ((trigger)) && echo upload || echo files)"
-check_known_issue expect_output '^stale reads: 0$'
+expect_output '^stale reads: 0$'

@@ -2,7 +2,6 @@
 # Two nodes share a directory. A replacement returns with a paused node server as `unknown`. `tgfs cp` then installs a
 # newer version through the other node, with exit status 0. When the paused one resumes, its write, which has long
 # returned, must not put the older version back. With trigger=0 it resumes before the copy.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir shared
@@ -23,8 +22,8 @@ expect_status 0
 if ((!trigger)); then kill -CONT "$node_pid"; sleep 2; fi
 echo 'version 2' > app.conf
 run_tgfs cp -w sim0 app.conf data/
-check_known_issue expect_status 0
+expect_status 0
 sleep 3
 kill -CONT "$node_pid"
 sleep 2
-check_known_issue expect_equal content 'version 2' "$(< shared/app.conf)"
+expect_equal content 'version 2' "$(< shared/app.conf)"

@@ -4,7 +4,6 @@
 # cannot end it. The successor confirms a `resume`, and the predecessor then wakes up and stops the rank.
 # user: root
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 
@@ -31,7 +30,7 @@ container=()
 "${container[@]}" tgfsd --role node --name n1 --detach
 tgfs status --wait 10s > /dev/null
 run_tgfs write jobs/job/@all/ctl resume
-check_known_issue expect_status 0
+expect_status 0
 kill -CONT "$predecessor_pid" 2> /dev/null || true
 sleep 2
-check_known_issue expect_equal 'state of the rank after the resume' S "$(get_states "$rank_pid")"
+expect_equal 'state of the rank after the resume' S "$(get_states "$rank_pid")"

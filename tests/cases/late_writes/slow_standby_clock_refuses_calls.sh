@@ -5,7 +5,6 @@
 # every later call for 6 s old, and refuses it with ETIMEDOUT.
 # user: root
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/front_end_hosts.sh"
 trigger=1
@@ -31,6 +30,6 @@ for _ in range(6):
 print("12 s later:", result)
 END
 run_command ./on_standby python3 client.py "/proc/$(pgrep -xf 'sleep 100')/ns/time_for_children"
-check_known_issue expect_output '^before: complete'
-check_known_issue expect_output '^step of the clock: (0|-6)$'
-check_known_issue expect_output '^12 s later: complete'
+expect_output '^before: complete'
+expect_output '^step of the clock: (0|-6)$'
+expect_output '^12 s later: complete'

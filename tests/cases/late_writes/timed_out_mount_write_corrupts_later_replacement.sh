@@ -4,7 +4,6 @@
 # ETIMEDOUT, and its close with EIO. Only then does the client open the group again and replace it with a short text,
 # which succeeds. The front end goes on with the first write, whose bytes end up in the files, behind or over that text.
 # user: root
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 
@@ -37,4 +36,4 @@ for pause_ms in [1, 2, 3, 4, 5, 6, 8, 10] * 3:
 print("corrupt files:", corrupt_count)
 END
 run_command python3 client.py "$(get_daemon_pid front_end)" "$trigger"
-check_known_issue expect_equal 'last line' 'corrupt files: 0' "$(tail -1 <<< "$output")"
+expect_equal 'last line' 'corrupt files: 0' "$(tail -1 <<< "$output")"

@@ -4,7 +4,6 @@
 # write. A failure of the copy is correct too. With trigger=0 the storage is fast.
 # user: root
 # packages: bindfs
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p storage/output/step{1..10} remote
@@ -22,6 +21,6 @@ echo 'new result' > result
 run_tgfs mkdir -p "data/output/$last_directory"
 run_tgfs cp result "data/output/$last_directory/result"
 ((exit_status == 0)) || exit 0
-check_known_issue expect_equal 'the file after the copy' 'new result' "$(< "storage/output/$last_directory/result")"
+expect_equal 'the file after the copy' 'new result' "$(< "storage/output/$last_directory/result")"
 sleep 12
-check_known_issue expect_equal 'the file 12 s later' 'new result' "$(cat "storage/output/$last_directory/result" 2>&1)"
+expect_equal 'the file 12 s later' 'new result' "$(cat "storage/output/$last_directory/result" 2>&1)"

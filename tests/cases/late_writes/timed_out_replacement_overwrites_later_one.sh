@@ -3,7 +3,6 @@
 # is a pause of the front end for 0.8 s while it sends a replacement of 500 KB. The client's timer ends that call, and
 # the client replaces the files with a short text. The front end wakes up and sends that before its overdue timer ends
 # the first write. The short write overtakes the long one and is `complete`, and the long one then replaces it.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 
@@ -35,4 +34,4 @@ for pause_ms in range(2, 22, 2):
 print("lost replacements:", loss_count)
 END
 run_command python3 client.py "$(get_daemon_pid front_end)" "$trigger"
-check_known_issue expect_equal 'last line' 'lost replacements: 0' "$(tail -1 <<< "$output")"
+expect_equal 'last line' 'lost replacements: 0' "$(tail -1 <<< "$output")"

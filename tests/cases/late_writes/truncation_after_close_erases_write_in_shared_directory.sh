@@ -3,7 +3,6 @@
 # The node server of sim1 is paused for 6 s. Its truncation must not erase the later, confirmed write. With trigger=0 it
 # is not paused.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir shared
@@ -23,6 +22,6 @@ with open("mnt/nodes/sim0/files/data/state", "w") as file:
     file.flush()
     os.fsync(file.fileno())
 END
-check_known_issue expect_status 0
+expect_status 0
 sleep 2
-check_known_issue expect_equal content 'new state' "$(< shared/state)"
+expect_equal content 'new state' "$(< shared/state)"

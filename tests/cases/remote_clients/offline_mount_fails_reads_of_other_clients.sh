@@ -4,7 +4,6 @@
 # timeout. Each such call waits 500 ms for the mount, and so fails with ETIMEDOUT, for up to the 10 minutes that the
 # gateway keeps the mount's files. With trigger=0 the laptop stays online.
 # user: root
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 mkdir mnt data other
@@ -31,4 +30,4 @@ if ((trigger)); then
 fi
 sleep 3
 can_read() { run_tgfs read nodes/@all:timeout=200ms/files/other/log; ((exit_status == 0)); }
-poll_until 3 can_read || check_known_issue fail_case "expected a complete read within 3 s of attempts, got: $output"
+poll_until 3 can_read || fail_case "expected a complete read within 3 s of attempts, got: $output"

@@ -2,7 +2,6 @@
 # A client on a link with a round trip of 600 ms lists a directory through a named group while a node is paused. The
 # `timeout` includes the transfer, and the listing is partial and names the node. It fails with ETIMEDOUT. With
 # trigger=0 the same directories are listed through `nodes/`.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 mkdir data
@@ -33,4 +32,4 @@ root=nodes
 if ((trigger)); then root=groups/hosts; fi
 kill -STOP "$(get_daemon_pid sim1)"
 TGFS_SSH_COMMAND=$PWD/client_ssh run_tgfs --connect ssh://login ls "$root/@all:timeout=2s/files/data"
-check_known_issue expect_status 3
+expect_status 3

@@ -4,7 +4,6 @@
 # `where` selects in a job of 512,000 ranks, with the Python library. Those four reports evict all others, so the
 # script's `results/last` is the other session's `complete` report, and its own `results/NUMBER` is gone. With trigger=0
 # the other session writes to all ranks, whose set is short.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 cat > workload.json << 'END'
@@ -29,7 +28,7 @@ END
 run_tgfs ls results
 run_tgfs read results/last
 output=$(head -c 300 <<< "$output")
-check_known_issue expect_output '"status": "partial"'
-check_known_issue expect_output "\"operation\": $operation,"
+expect_output '"status": "partial"'
+expect_output "\"operation\": $operation,"
 run_tgfs read "results/$operation"
-check_known_issue expect_output '"status": "partial"'
+expect_output '"status": "partial"'

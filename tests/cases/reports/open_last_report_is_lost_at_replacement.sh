@@ -2,7 +2,6 @@
 # A client has opened results/last and not read it yet, and the front end is replaced. Open files and `results/` survive
 # that; only a half-read result may give ESTALE. The first read gives ESTALE. With trigger=0 the client opens the same
 # report by its number.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 start_session --simulate 1 --ranks-per-node 2
@@ -13,5 +12,5 @@ with tgfs.Session() as session:
         os.kill(int(sys.argv[1]), signal.SIGKILL)
         time.sleep(2)
         print(report.read_bytes().decode())' "$(get_daemon_pid front_end)" "$trigger"
-check_known_issue expect_status 0
-check_known_issue expect_output '"status": "complete"'
+expect_status 0
+expect_output '"status": "complete"'

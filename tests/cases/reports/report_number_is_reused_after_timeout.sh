@@ -3,7 +3,6 @@
 # microseconds. The successor's operation numbers start at its start time, and so reach that number later. No number is
 # reused, and results/NUMBER and results/last have the write's own report. For the later, complete write both give the
 # old `unknown` report. With trigger=0 the first write outlasts the replacement.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 start_session --simulate 1 --ranks-per-node 1
@@ -31,5 +30,5 @@ for _ in range(40):
             print(f"wrong report: the write was <{report}>, and results/{name} has", " ".join(text.split())[:160])
 END
 run_command python3 client.py "$(get_daemon_pid front_end)" "$trigger"
-check_known_issue expect_status 0
-check_known_issue reject_output '^wrong report'
+expect_status 0
+reject_output '^wrong report'

@@ -3,7 +3,6 @@
 # The first one's write is partial, but it reads the other's `complete`.
 # user: root
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/front_end_hosts.sh"
 trigger=1
@@ -18,4 +17,4 @@ run_command $on_host setsid --wait bash -c '
   tgfs write jobs/sim/@6-9/ctl stop > /dev/null
   setsid --wait tgfs write jobs/sim/@0/ctl resume > /dev/null
   tgfs read results/last'
-check_known_issue expect_output '^partial'
+expect_output '^partial'

@@ -3,7 +3,6 @@
 # command times out with `unknown`. Each write that was sent has a report in `results/`, and `results/last` is that of
 # the caller's latest write. The `stop` took effect, but has no report there: `results/last` is the `complete` report of
 # the earlier `resume`. With trigger=0 the timeout outlasts the replacement.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 cat > workload.json << 'END'
@@ -19,11 +18,11 @@ timeout=20s
 if ((trigger)); then timeout=1200ms; fi
 (sleep 0.4; kill -STOP "$front_end_pid") &
 run_tgfs write "jobs/job/@all:timeout=$timeout/ctl" stop
-check_known_issue expect_status '[03]'
+expect_status '[03]'
 sleep 3
 run_tgfs status --wait 20s > /dev/null
 run_tgfs read jobs/job/@all:field=state/status
-check_known_issue expect_output stopped
+expect_output stopped
 run_tgfs ls results
 run_tgfs read results/last
-[[ $output != "$earlier_report" ]] || check_known_issue fail_case "expected the report of the stop in results/last, got that of the resume: $output"
+[[ $output != "$earlier_report" ]] || fail_case "expected the report of the stop in results/last, got that of the resume: $output"

@@ -3,7 +3,6 @@
 # replaces that. The report has the nodes' outcomes, `failed` where the write never arrived. Every member is `unknown`,
 # with the cause "later writes have replaced the node's record", although there was no later write. With trigger=0 the
 # group has had 16 writes.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 start_session --simulate 2 --ranks-per-node 2
@@ -17,4 +16,4 @@ with tgfs.Session() as session, session.open("groups/hang/@all/ctl", os.O_RDWR, 
         print(control.write("stop"))
     except tgfs.WriteError as error:
         print(error.report, error.report.errors[0].message)' "$(get_daemon_pid front_end)"
-check_known_issue expect_output '4 members; (failed|ok): 0-3'
+expect_output '4 members; (failed|ok): 0-3'

@@ -3,7 +3,6 @@
 # report has the node's outcome, `failed` where the write never arrived. The node says so, but the client reports "the
 # outcome is unknown", and adds an `unknown` report as `results/last`. With trigger=0 the path has a selector for the
 # same file.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 mkdir data
@@ -19,4 +18,4 @@ with tgfs.Session() as session, session.open_file(sys.argv[2], os.O_RDWR | os.O_
     except OSError as error:
         print(error)
     print(session.read_bytes("results/last").decode())' "$(get_daemon_pid front_end)" "nodes/$node/files/data/log"
-check_known_issue expect_output '^(complete: 1 of 1 members ok|partial: 0 of 1 members ok, 1 failed)'
+expect_output '^(complete: 1 of 1 members ok|partial: 0 of 1 members ok, 1 failed)'

@@ -5,6 +5,8 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include "runtime/client_protocol/unix_socket.h"
+
 namespace tgfs::client_protocol {
 namespace {
 
@@ -30,6 +32,7 @@ class RemoteFileTest : public testing::Test {
     auto [client, server] = create_socket_pair(SOCK_STREAM | SOCK_NONBLOCK).value();
     front_end_ = std::move(server);
     requests_.clear();
+    has_answered_hello_ = false;
     input_.clear();
     return std::move(client);
   }
@@ -46,6 +49,12 @@ class RemoteFileTest : public testing::Test {
          input_.erase(0, sizeof header + header.body_size)) {
       std::memcpy(&header, input_.data(), sizeof header);
       requests_.push_back({header, input_.substr(sizeof header, header.body_size)});
+    }
+    if (answers_hello_ && !requests_.empty() && !std::exchange(has_answered_hello_, true)) {
+      send_bytes(
+          encode_frame(ResponseHeader{.call = requests_.front().header.call, .send_time = Clock::now()},
+                       ReplyBody<HelloRequest::Reply>(hello_reply_)));
+      return receive_requests();
     }
     std::vector<size_t> indexes;
     for (const ReceivedRequest& request : requests_) indexes.push_back(request.decode().index());
@@ -100,6 +109,9 @@ class RemoteFileTest : public testing::Test {
   }
 
   bool has_session_ended_ = false;
+  bool answers_hello_ = true;
+  bool has_answered_hello_ = false;
+  HelloRequest::Reply hello_reply_{.clock_digest = get_clock_digest()};
   FileDescriptor front_end_;
   std::string input_;
   std::vector<ReceivedRequest> requests_;
@@ -226,7 +238,7 @@ class SlowLinkTest : public RemoteFileTest, public testing::WithParamInterface<b
 INSTANTIATE_TEST_SUITE_P(Routes, SlowLinkTest, testing::Bool());
 
 TEST_P(SlowLinkTest, ResponseThatIsStillArrivingDoesNotExtendTheDeadline) {
-  send_bytes(encode_response(HelloRequest::Reply{.is_forwarded = GetParam()}));
+  hello_reply_.is_forwarded = GetParam();
   if (!GetParam()) channel_.mark_as_remote();
   open_file("jobs/sim/@all:timeout=1ms/stack");
   start_read();

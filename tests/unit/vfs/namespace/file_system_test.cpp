@@ -46,7 +46,8 @@ class FakeGroupService final : public GroupService {
   void abandon_reads(GroupHandle) override {}
   Duration get_timeout(GroupHandle) override { return {}; }
   void set_write_wait(GroupHandle, Duration) override {}
-  void cancel_writes(GroupHandle) override {}
+  void set_write_expiry(GroupHandle, std::shared_ptr<const TimePoint>) override {}
+  uint64_t allocate_operation_number() override { return 0; }
   void close_group(GroupHandle handle) override { EXPECT_EQ(open_handles.erase(handle), 1); }
   std::string format_members(GroupHandle) override { return "0-3"; }
   Undecided get_undecided(GroupHandle) override { return undecided; }
@@ -138,18 +139,6 @@ TEST_F(FileSystemTest, TruncationJoinsTheFirstWrite) {
 TEST_F(FileSystemTest, FirstWriteAtALaterOffsetReplacesTheFile) {
   write_file(open_file(kExportedGroup, O_WRONLY | O_TRUNC), "c", 2);
   EXPECT_THAT(service_.writes, ElementsAre(IsWrite("c", WriteMode::kReplace, 2U, true)));
-}
-
-TEST_F(FileSystemTest, CanceledWriteSendsNoFurtherPart) {
-  const OpenFilePointer file = open_file("nodes/sim0/files/data/file", O_WRONLY);
-  service_.should_defer = true;
-  Status outcome;
-  file->write(0, std::string(kMaxWriteBytes + 1, 'x'), [&](const Status& status) { outcome = status; });
-  file->cancel_writes();
-  std::exchange(service_.deferred_completion, {})();
-  EXPECT_EQ(service_.writes.size(), 1);
-  ASSERT_FALSE(outcome);
-  EXPECT_EQ(outcome.error().code, ECANCELED);
 }
 
 TEST_F(FileSystemTest, OldResultsAreDroppedBeforeTheyExhaustTheBudget) {
