@@ -61,13 +61,20 @@ void acquire_daemon_locks(const DaemonSettings& settings, const DaemonIdentity& 
   if (!status) log_event("{}", status.error().message);
 }
 
+// Returns the StopHolder::session of a node server that was started by hand with `key`.
+uint64_t compute_manual_stop_session(const DaemonConfig& config, const SessionKey& key) {
+  return process::get_stop_session(
+      format_server_id(compute_session_fingerprint(key, config.join_address), config.identity.name));
+}
+
 // Takes over the `stop`s of the predecessors, and returns the identity of this server's holders.
-StopHolder adopt_earlier_stops(const DaemonConfig& config, uint64_t incarnation,
+StopHolder adopt_earlier_stops(const DaemonSettings& settings, uint64_t incarnation,
                                uint64_t replaced_incarnation) {
   // A launched server's tag outlives the front end's address, and `tgfs down` finds it.
   const char* session_tag = std::getenv(process::kSessionTagVariable);
-  const uint64_t own_session = process::get_stop_session(
-      session_tag != nullptr ? session_tag : format_server_id(config.join_address, config.identity.name));
+  const uint64_t own_session =
+      session_tag != nullptr ? process::get_stop_session(session_tag)
+                             : compute_manual_stop_session(settings.config, settings.tls_context->get_key());
   // The predecessor may have been started in the other way, or have joined another address of the front end.
   // Every cleanup finds the session of a launched one.
   const uint64_t previous_session = process::find_stop_session(replaced_incarnation).value_or(own_session);
@@ -104,7 +111,15 @@ Status run_daemon(const DaemonOptions& options) {
   settings->on_admission = [&](const DaemonIdentity& identity, uint64_t replaced_incarnation) {
     acquire_daemon_locks(*settings, identity, replaced_incarnation);
     if (identity.role == Role::kNode && !stop_identity)
-      stop_identity = adopt_earlier_stops(settings->config, identity.incarnation, replaced_incarnation);
+      stop_identity = adopt_earlier_stops(*settings, identity.incarnation, replaced_incarnation);
+  };
+  // A new key in this server's own file names the session that succeeds its own.
+  settings->on_exit = [&](const Status& status) {
+    if (status || status.error().code != EKEYREJECTED || !stop_identity) return;
+    std::ignore = load_key(settings->key_file).and_then([&](const SessionKey& key) {
+      return process::adopt_stops(stop_identity->session,
+                                  {compute_manual_stop_session(settings->config, key)});
+    });
   };
   const auto report_readiness = [&startup](const Result<std::string>& address) {
     address ? startup.report_ready(*address) : print_error(address.error().message);

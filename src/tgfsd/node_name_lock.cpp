@@ -19,12 +19,16 @@ int get_lock_descriptor() {
   return descriptor;
 }
 
-off_t compute_lock_offset(std::string_view lock_id) {
-  const std::string text = fmt::format("tgfs-node {} {}", ::geteuid(), lock_id);
+uint64_t compute_secure_digest(const std::string& text) {
   std::array<uint64_t, SHA256_DIGEST_LENGTH / sizeof(uint64_t)> digest{};
   SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(),
          reinterpret_cast<unsigned char*>(digest.data()));
-  return static_cast<off_t>(digest[0] >> 2U);
+  return digest[0];
+}
+
+off_t compute_lock_offset(std::string_view lock_id) {
+  return static_cast<off_t>(compute_secure_digest(fmt::format("tgfs-node {} {}", ::geteuid(), lock_id)) >>
+                            2U);
 }
 
 // F_GETLK names only one holder, which may be another user.
@@ -50,8 +54,13 @@ std::string format_incarnation_lock_id(uint64_t incarnation) {
 
 std::string format_session_lock_id(uint64_t stop_session) { return fmt::format("session {}", stop_session); }
 
-std::string format_server_id(std::string_view join_address, std::string_view name) {
-  return fmt::format("{} {}", join_address, name);
+std::string compute_session_fingerprint(const SessionKey& key, std::string_view join_address) {
+  return fmt::format("{:016x}",
+                     compute_secure_digest(fmt::format("tgfs-session {}{}", format_key(key), join_address)));
+}
+
+std::string format_server_id(std::string_view session_id, std::string_view name) {
+  return fmt::format("{}@{}", session_id, name);
 }
 
 Status acquire_daemon_lock(std::string_view lock_id) {

@@ -8,14 +8,17 @@
 #include <vector>
 
 #include "provider/process/process.h"
+#include "runtime/session/session_key.h"
 
 namespace tgfs {
 
 std::string format_incarnation_lock_id(uint64_t incarnation);
 // Held by a node server that has no session tag, for its StopHolder::session.
 std::string format_session_lock_id(uint64_t stop_session);
-// Stands for the session tag of such a node server.
-std::string format_server_id(std::string_view join_address, std::string_view name);
+// Stands for the session's ID among daemons that know only its key and address. It does not reveal the key.
+std::string compute_session_fingerprint(const SessionKey& key, std::string_view join_address);
+// Returns the session tag of the daemons of the node `name`. `session_id` can be a fingerprint.
+std::string format_server_id(std::string_view session_id, std::string_view name);
 
 Status acquire_daemon_lock(std::string_view lock_id);
 // Returns the other daemons of this user that have the lock.

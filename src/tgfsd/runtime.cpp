@@ -45,6 +45,7 @@ Status DaemonRuntime::initialize(const DaemonSettings& settings,
   if (!signal_descriptor) return forward_error(signal_descriptor);
   signal_descriptor_ = std::move(*signal_descriptor);
   session_ = settings.session ? &*settings.session : nullptr;
+  on_exit_ = settings.on_exit;
 
   TransportConfig transport = {.listen_address = settings.listen_address,
                                .worker_limits = settings.worker_limits,
@@ -99,6 +100,7 @@ Status DaemonRuntime::run(StateMachine& machine, const std::function<void(StopCa
     loop_->stop();
   });
   loop_->run();
+  if (on_exit_) on_exit_(exit_status);
   return exit_status;
 }
 

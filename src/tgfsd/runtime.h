@@ -30,6 +30,7 @@ class DaemonRuntime {
   std::unique_ptr<EventLoop> loop_ = create_event_loop(prefetch_working_set);
   std::unique_ptr<TlsEnvironment> environment_;
   const SessionDirectory* session_ = nullptr;
+  std::function<void(const Status&)> on_exit_;
   FileDescriptor signal_descriptor_;
   DaemonConfig config_;
 };

@@ -28,6 +28,8 @@ struct DaemonSettings {
   std::shared_ptr<SessionLock> session_lock;  // Only for the front end.
   // Optional. As DaemonConfig::on_join.
   std::function<void(const DaemonIdentity&, uint64_t replaced_incarnation)> on_admission;
+  // Optional. Runs after the event loop has ended.
+  std::function<void(const Status& exit_status)> on_exit;
 };
 
 // How often a daemon checks whether its session directory still exists.

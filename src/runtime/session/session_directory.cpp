@@ -63,9 +63,9 @@ std::optional<pid_t> find_lock_holder(const FileDescriptor& file, struct flock l
 
 // Indexed by SavedState.
 constexpr std::array kFileNames = {
-    "address",    "epoch",  "roster",           "mount_point",  "key_path",        "key",
-    "key_grants", "socket", "forwarded_socket", "launch_hosts", "launch_workload", "replaced_front_end",
-    "launch_plan"};
+    "address",      "epoch",      "roster",           "mount_point",  "key_path",        "key",
+    "key_grants",   "socket",     "forwarded_socket", "launch_hosts", "launch_workload", "replaced_front_end",
+    "peer_removal", "launch_plan"};
 
 std::string get_marker_path(const std::string& directory) { return directory + "/" + kMarkerName; }
 

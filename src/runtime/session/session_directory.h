@@ -41,6 +41,7 @@ enum class SavedState : uint8_t {
   kStepHosts,  // The node list of srun.
   kWorkload,
   kReplacement,  // Why the supervisor has replaced a front end, until `tgfs up` has reported that.
+  kPeerRemoval,  // Empty. `tgfs remove standby` has given up the front end that this one waits for.
   kLaunchRecord,
 };
 

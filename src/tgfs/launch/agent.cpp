@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <iostream>
 
+#include "base/common/host_name.h"
 #include "base/common/lines.h"
 #include "provider/process/capture/trace_refusal.h"
 #include "provider/process/stop_table.h"
@@ -29,7 +30,15 @@ namespace {
 std::optional<SessionKey> step_secret;
 
 // The front end's host can also be one of the hosts, so the agents' daemons have their own tags.
-std::string get_host_tag(const AgentRequest& request) { return request.session_tag + "@" + request.host; }
+std::string get_host_tag(const AgentRequest& request) {
+  return format_server_id(request.session_tag, request.host);
+}
+
+Status adopt_previous_stops(const AgentRequest& request) {
+  if (request.previous_session_tag.empty()) return {};
+  return adopt_tagged_stops(format_server_id(request.previous_session_tag, request.host),
+                            get_host_tag(request));
+}
 
 // A failed write means that the launcher is gone, which raises a signal.
 void print_report(const HostReport& report) { std::ignore = write_output(format_report(report)); }
@@ -88,6 +97,7 @@ std::vector<std::string> exchange_relays(bool has_relay, const std::vector<std::
 
 Status start_daemons(AgentRequest request) {
   const TimePoint deadline = Clock::now() + request.timeout;
+  std::ignore = adopt_previous_stops(request);  // `down` tries again.
   std::optional<StartingDaemon> relay;
   std::vector<std::string> join_relays;
   if (std::ranges::count(request.relay_hosts, request.host) != 0) {
@@ -121,30 +131,27 @@ Status start_daemons(AgentRequest request) {
 }
 
 Status serve_front_end_request(const AgentRequest& request) {
-  Result<RemoteFrontEnd> front_end;
-  if (request.should_stop) {
-    end_requested_front_end(get_host_tag(request), request.front_end->directory);
-  } else {
-    front_end = start_requested_front_end(request, get_host_tag(request));
-  }
-  print_report({.host = request.host,
-                .error = front_end ? "" : front_end.error().message,
-                .was_reached = true,
-                .front_end = front_end.value_or(RemoteFrontEnd{})});
-  return front_end ? Status() : forward_error(front_end);
+  if (const std::string& name = request.front_end->host_name; !name.empty() && name != get_host_name())
+    return make_error(EHOSTUNREACH, "the login has reached the host {}", get_host_name());
+  Result<HostReport> result = run_front_end_request(request, get_host_tag(request));
+  HostReport report = result ? *result : HostReport{.error = result.error().message};
+  report.host = request.host;
+  report.was_reached = true;
+  print_report(report);
+  return result.map([](const HostReport& /*report*/) {});
 }
 
 Status stop_daemons(const AgentRequest& request) {
   continue_session_processes(get_host_tag(request));
   HostReport report{.host = request.host, .was_reached = true};
-  // The second is a node server that was restarted by hand.
+  // The last is a node server that was restarted by hand.
   for (const Status& status :
-       {end_session_on_host(get_host_tag(request), request.stop_policy, report.unresolved_paths),
-        end_remaining_stops(process::get_stop_session(format_server_id(request.join_address, request.host)),
+       {adopt_previous_stops(request),
+        end_session_on_host(get_host_tag(request), request.stop_policy, report.unresolved_paths),
+        end_remaining_stops(process::get_stop_session(format_server_id(request.fingerprint, request.host)),
                             request.stop_policy, report.unresolved_paths)}) {
     if (!status) report.error = status.error().message;
   }
-  end_requested_front_end(get_host_tag(request), "");
   print_report(report);
   return launch_with_logins(request, print_report);
 }

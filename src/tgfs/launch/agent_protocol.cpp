@@ -62,6 +62,15 @@ Status unmask_session_key(AgentRequest& request, const KeyPair& agent_pair) {
       .map([&](const SessionKey& key) { request.key_text = format_key(key); });
 }
 
+Result<std::string> apply_one_time_mask(const std::string& key, const std::string& mask) {
+  return parse_key(key).and_then([&](SessionKey bytes) {
+    return parse_key(mask).map([&](const SessionKey& mask_bytes) {
+      std::ranges::transform(bytes, mask_bytes, bytes.begin(), std::bit_xor<>());
+      return format_key(bytes);
+    });
+  });
+}
+
 std::string format_greeting(const PublicKey& key) {
   return fmt::format("{}{}{}{}", kGreetingPrefix, TGFS_VERSION, kKeyPrefix, format_key(key));
 }

@@ -20,19 +20,31 @@
 
 namespace tgfs {
 
-struct FrontEndRequest {
-  std::vector<std::string> arguments;  // Of `tgfsd`, without the session directory.
-  std::string directory;               // As in RemoteFrontEnd.
-  bool is_continuation = false;        // Takes back the front end of the directory, or restarts it.
-  std::string record;                  // The launch record for the directory, if any.
+enum class FrontEndAction : uint8_t {
+  kStart,     // Unless the session's front end runs in the directory.
+  kContinue,  // The same, but only with the directory's roster.
+  // Reports the key and the record of a session that this front end has taken over from the directory that
+  // `record` names. The request's key is only a mask for that key.
+  kQuery,
+};
 
-  TGFS_FIELDS(arguments, directory, is_continuation, record)
+struct FrontEndRequest {
+  FrontEndAction action = FrontEndAction::kStart;  // Without AgentRequest::should_stop.
+  std::vector<std::string> arguments;              // Of `tgfsd`, without the session directory and the mount.
+  std::string directory;                           // As in RemoteFrontEnd.
+  std::string host_name;  // If set, the agent's host must have it. That name may resolve to another host.
+  std::string
+      record;  // The launch record for the directory, if any. With `should_stop`, all that stays there.
+
+  TGFS_FIELDS(action, arguments, directory, host_name, record)
 };
 
 struct AgentRequest {
   bool should_stop = false;                            // Ends the session's daemons instead of starting them.
   StopPolicy stop_policy = StopPolicy::kLeaveStopped;  // With `should_stop`.
-  std::string session_tag;
+  std::string session_tag;                             // The session's ID.
+  std::string previous_session_tag;                    // As LaunchRecord::previous_session_id.
+  std::string fingerprint;                             // With `should_stop`, of compute_session_fingerprint.
   std::string key_text;      // Never sent, because a launcher may record its streams.
   std::string launcher_key;  // The public key for `masked_key`, or under srun for fetch_session_key.
   std::string masked_key;    // Empty under srun, which sends each request to every host.
@@ -49,8 +61,9 @@ struct AgentRequest {
 
   bool is_for_srun() const { return !launcher_key.empty() && masked_key.empty(); }
 
-  TGFS_FIELDS(should_stop, stop_policy, session_tag, launcher_key, masked_key, join_address, node_arguments,
-              relay_arguments, remote, fan_out, timeout, host, delegated_hosts, relay_hosts, front_end)
+  TGFS_FIELDS(should_stop, stop_policy, session_tag, previous_session_tag, fingerprint, launcher_key,
+              masked_key, join_address, node_arguments, relay_arguments, remote, fan_out, timeout, host,
+              delegated_hosts, relay_hosts, front_end)
 };
 
 struct HostReport {
@@ -62,8 +75,12 @@ struct HostReport {
   std::string host_id;  // Equal for two names of one host. Empty unless a node server started.
   std::vector<std::string> unresolved_paths;  // As in ShutdownReport.
   RemoteFrontEnd front_end;
+  // For FrontEndAction::kQuery. Empty without such a session.
+  std::string record;
+  std::string masked_key;
 
-  TGFS_FIELDS(host, error, was_reached, has_relay, warning, host_id, unresolved_paths, front_end)
+  TGFS_FIELDS(host, error, was_reached, has_relay, warning, host_id, unresolved_paths, front_end, record,
+              masked_key)
 };
 
 // An agent prints this line while it waits for its delegated hosts.
@@ -80,6 +97,8 @@ Duration get_relay_start_timeout(const AgentRequest& request);
 // The first sets `launcher_key` and `masked_key` from `key_text`, and the second reverses that.
 Status mask_session_key(AgentRequest& request, const PublicKey& agent_key);
 Status unmask_session_key(AgentRequest& request, const KeyPair& agent_pair);
+// Returns the text of the exclusive or of `key` and `mask`, which are in their text form.
+Result<std::string> apply_one_time_mask(const std::string& key, const std::string& mask);
 
 std::string format_greeting(const PublicKey& key);
 std::string format_request(const AgentRequest& request);

@@ -61,6 +61,8 @@ Result<std::string> start_front_end(const SessionDirectory& session, const Launc
 
 Result<std::string> restart_front_end(const SessionDirectory& session, const LaunchPlan& plan) {
   if (const Result<SessionKey> key = load_key(session.find_key_file()); !key) return forward_error(key);
+  if (const auto peer = load_launch_record(session).find_peer(); peer && !has_saved_roster(session))
+    return start_as_standby(session, plan, *peer);
   return start_front_end(session, plan).and_then([&](const std::string& address) {
     return (plan.has_remote_front_end() ? start_forwarder(session, plan) : Status()).map([&] {
       return address;

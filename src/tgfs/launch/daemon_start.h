@@ -35,7 +35,7 @@ Result<std::string> wait_for_daemon(StartingDaemon& daemon, const DaemonOptions&
 // A remote front end then needs start_forwarder.
 Result<std::string> start_front_end(const SessionDirectory& session, const LaunchPlan& plan);
 // The same, with the forwarder, for a session that has daemons. Fails without their key, because a new one
-// would end them.
+// would end them. Without a roster, the front end becomes the standby of the session's other one.
 Result<std::string> restart_front_end(const SessionDirectory& session, const LaunchPlan& plan);
 
 }  // namespace tgfs

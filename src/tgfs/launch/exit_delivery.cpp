@@ -31,6 +31,23 @@ Result<std::vector<DaemonIdentity>> run_exit_sender(std::span<const DaemonIdenti
 
 }  // namespace
 
+Status start_background_retry(const std::vector<std::string>& names, Duration timeout,
+                              const std::function<void()>& retry) {
+  const Result<pid_t> pid = fork_child({.has_own_session = true});
+  if (!pid) return forward_error(pid);
+  if (*pid == 0) {
+    prctl(PR_SET_NAME, "tgfs-down");
+    std::signal(SIGTERM, SIG_DFL);
+    closefrom(0);
+    for (int stream = STDIN_FILENO; stream <= STDERR_FILENO; ++stream) open("/dev/null", O_RDWR);
+    retry();
+    _exit(EXIT_SUCCESS);
+  }
+  print_diagnostic(fmt::format("cannot reach {}; process {} keeps trying to end them for {}",
+                               fold_names(names), *pid, format_duration(timeout)));
+  return {};
+}
+
 Result<std::vector<DaemonIdentity>> deliver_exits(std::vector<DaemonIdentity> daemons, const SessionKey& key,
                                                   StopPolicy stop_policy, Duration timeout) {
   if (daemons.empty()) return daemons;
@@ -38,20 +55,14 @@ Result<std::vector<DaemonIdentity>> deliver_exits(std::vector<DaemonIdentity> da
   std::ranges::stable_sort(daemons, {}, &DaemonIdentity::role);
   auto unreached = run_exit_sender(daemons, key, stop_policy, kExitStallTimeout);
   if (!unreached || unreached->empty()) return unreached;
-  const Result<pid_t> pid = fork_child({.has_own_session = true});
-  if (!pid) return forward_error(pid);
-  if (*pid == 0) {
-    prctl(PR_SET_NAME, "tgfs-down");
-    std::signal(SIGTERM, SIG_DFL);
-    closefrom(0);
-    std::ignore = chdir("/");
-    _exit(run_exit_sender(*unreached, key, stop_policy, timeout) ? EXIT_SUCCESS : EXIT_FAILURE);
-  }
   std::vector<std::string> names;
   std::ranges::transform(*unreached, std::back_inserter(names), &DaemonIdentity::name);
-  print_diagnostic(fmt::format("cannot reach {}; process {} keeps trying to end them for {}",
-                               fold_names(names), *pid, format_duration(timeout)));
-  return unreached;
+  return start_background_retry(names, timeout,
+                                [&] {
+                                  std::ignore = chdir("/");
+                                  std::ignore = run_exit_sender(*unreached, key, stop_policy, timeout);
+                                })
+      .and_then([&] { return unreached; });
 }
 
 }  // namespace tgfs

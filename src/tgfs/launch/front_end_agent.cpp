@@ -1,13 +1,20 @@
 #include "tgfs/launch/front_end_agent.h"
 
 #include "base/common/digest.h"
+#include "client/admin_client.h"
+#include "runtime/session/mount_table.h"
 #include "runtime/session/private_file.h"
 #include "tgfs/launch/daemon_start.h"
+#include "tgfs/launch/health.h"
 #include "tgfs/launch/launch_record.h"
 #include "tgfs/launch/session_processes.h"
+#include "tgfs/launch/session_stop.h"
 
 namespace tgfs {
 namespace {
+
+// The supervisor holds the launch lock while it clears the directory of an ended session.
+constexpr Duration kLockTimeout = std::chrono::seconds(2);
 
 // In a container, /tmp can be read-only or lack the sticky bit.
 std::vector<std::string> list_candidate_paths(const std::string& tag, const std::string& directory) {
@@ -21,44 +28,59 @@ std::vector<std::string> list_candidate_paths(const std::string& tag, const std:
 Result<SessionDirectory> create_directory(const std::string& tag, const std::string& directory) {
   Result<SessionDirectory> session = make_error(ENOENT, "no directory");
   for (const std::string& path : list_candidate_paths(tag, directory)) {
+    const bool was_missing = access(path.c_str(), F_OK) != 0;
     if (session = SessionDirectory::create(path); session) break;
-    rmdir(path.c_str());
+    if (was_missing) rmdir(path.c_str());
   }
   return session;
 }
 
-// A directory that the user has named may hold another session.
-bool has_other_session(const SessionDirectory& session, const std::string& tag) {
-  const std::optional<pid_t> pid = session.find_front_end_pid();
-  if (pid) return !has_session_tag(tag, *pid);
-  return session.has_state(SavedState::kAddress) &&
-         !tag.starts_with(load_launch_record(session).agent_tag + '@') &&
-         session.get_path() != list_candidate_paths(tag, "").front() &&
-         session.get_path() != list_candidate_paths(tag, "").back();
+// This host's mount and removed nodes are not in the other host's record.
+Status install_record(const SessionDirectory& session, const AgentRequest& request) {
+  if (Status saved = session.save_session_id(request.session_tag); !saved) return saved;
+  if (request.front_end->record.empty()) return {};
+  LaunchRecord record = decode_launch_record(request.front_end->record);
+  LaunchRecord previous = load_launch_record(session);
+  if (record.plan && previous.plan) record.plan->mount_point = previous.plan->mount_point;
+  record.remnants.merge(previous.remnants);
+  if (record.shutdown) record.shutdown->epoch = session.load_state(SavedState::kEpoch).value_or("");
+  return save_launch_record(session, record);
 }
 
-Status prepare_directory(const SessionDirectory& session, const AgentRequest& request,
-                         const std::string& tag) {
-  if (request.front_end->is_continuation)
-    return has_saved_roster(session) ? Status()
-                                     : make_error(ENOENT, "{} has lost its roster", session.get_path());
-  if (has_other_session(session, tag))
-    return make_error(EBUSY, "{} has another session; name another directory with --standby HOST:DIR",
-                      session.get_path());
+Status end_front_end(const SessionDirectory& session) {
   kill_front_end(session);
-  session.clear_state();
-  return session.mark_as_used()
-      .and_then(
-          [&] { return write_private_file(session.get_key_path(), request.key_text, IfExists::kReplace); })
-      .and_then([&] {
-        const std::string& record = request.front_end->record;
-        return record.empty() ? Status() : session.save_state(SavedState::kLaunchRecord, record);
-      });
+  return end_mounts(session).and_then([&] { return remove_stale_mount(session); }).map([&] {
+    session.clear_state();
+  });
 }
 
-}  // namespace
+Status prepare_directory(const SessionDirectory& session, const AgentRequest& request) {
+  const std::string session_id = get_session_tag(session);
+  const bool is_same_session = session_id == request.session_tag;
+  if (is_same_session && load_launch_record(session).shutdown)
+    return make_error(ENOENT, "`tgfs down` has ended the session in {}", session.get_path());
+  if (request.front_end->action == FrontEndAction::kContinue) {
+    if (is_same_session && (session.find_front_end_pid() || has_saved_roster(session))) return {};
+    return make_error(ENOENT, "{} has lost its roster", session.get_path());
+  }
+  if (!is_same_session) {
+    // The previous session has ended while this host was unreachable.
+    const bool has_ended = !session_id.empty() && session_id == request.previous_session_tag;
+    if (!has_ended && (!session_id.empty() || session.find_front_end_pid())) {
+      return make_error(
+          EBUSY,
+          "{} has another session; end it with `tgfs down` there, or name another directory with "
+          "--standby HOST:DIR",
+          session.get_path());
+    }
+    if (Status ended = end_front_end(session); !ended) return ended;
+  }
+  return install_record(session, request).and_then([&] {
+    return write_private_file(session.get_key_path(), request.key_text, IfExists::kReplace);
+  });
+}
 
-Result<RemoteFrontEnd> start_requested_front_end(const AgentRequest& request, const std::string& tag) {
+Result<HostReport> start_requested_front_end(const AgentRequest& request, const std::string& tag) {
   const TimePoint deadline = Clock::now() + request.timeout;
   const Result<SessionDirectory> session = create_directory(tag, request.front_end->directory);
   if (!session) return forward_error(session);
@@ -69,29 +91,83 @@ Result<RemoteFrontEnd> start_requested_front_end(const AgentRequest& request, co
                       lock.error().message);
   }
   if (!lock) return forward_error(lock);
-  if (const Status prepared = prepare_directory(*session, request, tag); !prepared)
-    return forward_error(prepared);
+  const bool is_new = get_session_tag(*session) != request.session_tag;
+  if (const Status prepared = prepare_directory(*session, request); !prepared) return forward_error(prepared);
   std::vector<std::string> arguments = request.front_end->arguments;
   arguments.push_back("--session=" + session->get_path());
+  if (const auto plan = load_launch_record(*session).plan; plan && !plan->mount_point.empty())
+    arguments.push_back("--mount=" + plan->mount_point);
   const Result<std::string> address =
       find_live_front_end(*session)
           ? session->load_state(SavedState::kAddress)
           : StartingDaemon(tag, std::move(arguments), request.key_text).wait_until_ready(deadline);
+  if (!address && is_new) std::ignore = end_front_end(*session);
   return address.map([&](const std::string& text) {
-    return RemoteFrontEnd{request.host, session->get_path(), get_tgfs_path(), text};
+    return HostReport{.front_end = {request.host, session->get_path(), get_tgfs_path(), text}};
   });
 }
 
-void end_requested_front_end(const std::string& tag, const std::string& directory) {
-  for (const std::string& path : list_candidate_paths(tag, directory)) {
-    const Result<SessionDirectory> session = SessionDirectory::open(path);
-    if (!session || has_other_session(*session, tag)) continue;
-    // The holder of the lock is a `tgfs down` on this host.
-    if (const auto lock = session->acquire_launch_lock(Duration::zero())) {
-      kill_front_end(*session);
-      session->clear_state();
-    }
+// The call waits for a takeover that is under way.
+bool is_serving_alone(const SessionDirectory& session, Duration timeout) {
+  Result<AdminClient> client = AdminClient::connect(session.get_path());
+  const auto topology = client.and_then([&](AdminClient& value) { return value.get_topology(timeout); });
+  if (!topology || topology->front().identity.address != session.load_state(SavedState::kAddress))
+    return false;
+  return client->get_counters().map(has_standby) == false;
+}
+
+Result<HostReport> query_front_end(const AgentRequest& request) {
+  const Result<SessionDirectory> session = SessionDirectory::open(request.front_end->directory);
+  const LaunchRecord record = session.map(load_launch_record).value_or(LaunchRecord{});
+  const std::optional<RemoteFrontEnd> peer = record.find_peer();
+  const RemoteFrontEnd caller = decode_launch_record(request.front_end->record).front_ends.at(0);
+  if (!peer || record.shutdown || peer->host != caller.host || peer->directory != caller.directory ||
+      !is_serving_alone(*session, request.timeout / 2))
+    return {};
+  return load_key(session->find_key_file())
+      .and_then([&](const SessionKey& key) { return apply_one_time_mask(format_key(key), request.key_text); })
+      .map([&](const std::string& masked_key) {
+        return HostReport{.front_end = *peer,
+                          .record = encode_launch_record(make_peer_record(*session, record, peer->host)),
+                          .masked_key = masked_key};
+      });
+}
+
+Status clear_directory(const SessionDirectory& session, const AgentRequest& request) {
+  const bool should_keep_record = !request.front_end->record.empty();
+  const std::string session_id = get_session_tag(session);
+  if (session_id != request.session_tag && !(session_id.empty() && should_keep_record)) return {};
+  // A full or read-only file system must not keep the front end alive.
+  const auto lock = session.acquire_launch_lock(kLockTimeout);
+  if (!lock && lock.error().code == EBUSY) return forward_error(lock);
+  if (const std::string locked_id = get_session_tag(session);
+      !locked_id.empty() && locked_id != request.session_tag)
+    return {};
+  return end_front_end(session).and_then(
+      [&] { return should_keep_record ? install_record(session, request) : Status(); });
+}
+
+Result<HostReport> stop_front_end(const AgentRequest& request, const std::string& tag) {
+  continue_session_processes(tag);
+  for (const std::string& path : list_candidate_paths(tag, request.front_end->directory)) {
+    const Result<SessionDirectory> session = SessionDirectory::open_for_shutdown(path);
+    if (!session && (session.error().code == ENOENT || request.front_end->directory.empty())) continue;
+    const Status cleared = session.and_then(
+        [&](const SessionDirectory& directory) { return clear_directory(directory, request); });
+    if (!cleared) return forward_error(cleared);
   }
+  // Commands on this host have started the latter.
+  return end_session_processes(tag)
+      .and_then([&] { return end_session_processes(request.session_tag); })
+      .map([] { return HostReport{}; });
+}
+
+}  // namespace
+
+Result<HostReport> run_front_end_request(const AgentRequest& request, const std::string& tag) {
+  if (request.should_stop) return stop_front_end(request, tag);
+  return request.front_end->action == FrontEndAction::kQuery ? query_front_end(request)
+                                                             : start_requested_front_end(request, tag);
 }
 
 }  // namespace tgfs

@@ -5,11 +5,8 @@
 
 namespace tgfs {
 
-// Starts the front end of `request.front_end`, as a process of `tag`.
-Result<RemoteFrontEnd> start_requested_front_end(const AgentRequest& request, const std::string& tag);
-
-// Ends the front end that an agent of `tag` has started, if any, and clears its session directory. An empty
-// `directory` stands for the one that the agent has chosen.
-void end_requested_front_end(const std::string& tag, const std::string& directory);
+// Performs `request.front_end`. A front end that it starts has `tag`. It changes no directory that has the ID
+// of another session.
+Result<HostReport> run_front_end_request(const AgentRequest& request, const std::string& tag);
 
 }  // namespace tgfs

@@ -22,6 +22,10 @@ HealthCounts get_health_counts(const Counters& counters, Role role) {
   return {get_count(Health::kUp), get_count(Health::kSuspect) + get_count(Health::kDown)};
 }
 
+bool has_standby(const Counters& counters) {
+  return std::ranges::count(counters, Counters::value_type{"standbys", 1}) > 0;
+}
+
 std::string format_messages(const MessagesByName& messages) {
   std::map<std::string, std::vector<std::string>> names_by_message;
   for (const auto& [name, message] : messages) names_by_message[message].push_back(name);

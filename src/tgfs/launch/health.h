@@ -27,6 +27,7 @@ struct HealthCounts {
 };
 
 HealthCounts get_health_counts(const Counters& counters, Role role);
+bool has_standby(const Counters& counters);
 
 // The `stall_timeout` for daemons on the front end's host.
 inline constexpr Duration kLocalStallTimeout = std::chrono::seconds(30);

@@ -170,6 +170,7 @@ Status resolve_host_options(const HostOptions& options, LaunchPlan& plan, Launch
   plan.remote = {.tgfs_path = options.tgfs_path.empty() && !should_copy ? get_tgfs_path() : options.tgfs_path,
                  .ssh_command = options.ssh_command,
                  .launcher_command = options.launcher_command,
+                 .has_launcher_option = !options.launcher_command.empty(),
                  .is_login_held = !options.launcher_command.empty(),
                  .allocation = *allocation};
   record.has_remote_tgfs_option = !options.tgfs_path.empty() || options.should_copy_programs;

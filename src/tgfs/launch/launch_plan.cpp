@@ -42,7 +42,9 @@ bool has_saved_roster(const SessionDirectory& session) {
 }
 
 bool has_roster(const SessionDirectory& session, const LaunchPlan& plan) {
-  return plan.has_remote_front_end() ? session.has_state(SavedState::kAddress) : has_saved_roster(session);
+  return plan.has_remote_front_end() || load_launch_record(session).find_peer()
+             ? session.has_state(SavedState::kAddress)
+             : has_saved_roster(session);
 }
 
 DaemonOptions make_daemon_options(const LaunchPlan& plan, DaemonMode mode) {
@@ -78,10 +80,11 @@ DaemonOptions make_local_daemon_options(const SessionDirectory& session, const L
   if (mode == DaemonMode::kFrontEnd) {
     options.should_restart = plan.should_restart;
     options.mount_point = plan.mount_point;
-    options.listen_address = plan.listen_address;
+    const LaunchRecord record = load_launch_record(session);
+    if (!record.is_standby_host(record.own_host)) options.listen_address = plan.listen_address;
     // A restarted front end must not bring back the nodes that `tgfs remove` took off its roster.
     // Without a saved plan, `plan.hosts` is new to the session.
-    if (has_saved_roster(session) && load_launch_record(session).plan) return options;
+    if (has_saved_roster(session) && record.plan) return options;
     options.expected_nodes = plan.hosts;
     for (uint32_t index = 0; index < plan.workload.initial_node_count; ++index) {
       options.expected_nodes.push_back(get_simulated_node_name(index));

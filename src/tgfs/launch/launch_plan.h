@@ -51,6 +51,7 @@ struct RemoteSettings {
   std::string ssh_command;  // A shell command line, without the host.
   // If set, replaces ssh: a shell command line with `{host}`, to which the remote command is appended.
   std::string launcher_command;
+  bool has_launcher_option = false;  // `launcher_command` is the user's, and not a scheduler's.
   HostTargets targets;
   // The launcher may end a command's descendants with it, so both stay as long as the daemons.
   bool is_login_held = false;
@@ -64,10 +65,11 @@ struct RemoteSettings {
   bool has_login_tree() const { return launcher_command.empty() && !tgfs_path.empty(); }
 
   bool operator==(const RemoteSettings&) const = default;
-  TGFS_FIELDS(tgfs_path, ssh_command, launcher_command, targets, is_login_held, allocation, slurm_components)
+  TGFS_FIELDS(tgfs_path, ssh_command, launcher_command, has_launcher_option, targets, is_login_held,
+              allocation, slurm_components)
 };
 
-// A front end that an agent has started.
+// A front end on another host, or in another directory.
 struct RemoteFrontEnd {
   std::string host;
   std::string directory;  // Its session directory. Empty until the agent has chosen one.
@@ -116,7 +118,7 @@ std::vector<std::string_view> find_changed_options(const LaunchPlan& saved, cons
 
 // Whether a front end ran here and did not end its session, and a new one can take its daemons back.
 bool has_saved_roster(const SessionDirectory& session);
-// The same, but the agent of a remote front end checks its roster when it restarts it.
+// The same, but true if a front end on another host may have the roster, which its agent then checks.
 bool has_roster(const SessionDirectory& session, const LaunchPlan& plan);
 
 // Returns the options that a daemon in `mode` has on any host.

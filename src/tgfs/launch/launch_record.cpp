@@ -1,42 +1,13 @@
 #include "tgfs/launch/launch_record.h"
 
-#include <filesystem>
-#include <future>
-
 #include "base/common/parsing.h"
 #include "protocol/overlay/roster_format.h"
-#include "provider/exports/inode.h"
 #include "tgfs/launch/session_processes.h"
 
 namespace tgfs {
 namespace {
 
 constexpr std::string_view kRecordHeader = "tgfs launch 2\n";
-constexpr Duration kRecordTimeout = std::chrono::seconds(2);
-
-std::string get_tag_path(const std::string& tag) { return tag.substr(tag.find(':') + 1); }
-
-std::string resolve_saved_tag(const SessionDirectory& session, std::string LaunchRecord::*field) {
-  const LaunchRecord record = load_launch_record(session);
-  std::string tag = record.*field;
-  if (tag.empty()) return get_session_tag(session);
-  // The tag belongs to the session at the original path, if that has it too. This directory is then a copy,
-  // or that session has taken over its stopped processes.
-  const std::string original_path = get_tag_path(record.session_tag);
-  if (std::error_code error; std::filesystem::equivalent(original_path, session.get_path(), error))
-    return tag;
-  const Result<SessionDirectory> original = SessionDirectory::open(original_path);
-  return original && load_launch_record(*original).*field == tag ? get_session_tag(session) : tag;
-}
-
-std::set<std::string> load_agent_tags(const std::set<std::string>& session_tags) {
-  std::set<std::string> tags;
-  for (const std::string& session_tag : session_tags) {
-    if (const auto session = SessionDirectory::open(get_tag_path(session_tag)))
-      tags.insert(load_launch_record(*session).agent_tag);
-  }
-  return tags;
-}
 
 }  // namespace
 
@@ -46,6 +17,18 @@ void RemnantTable::decode(ByteReader& reader) {
   std::vector<std::pair<std::string, Remnant>> entries;
   reader.read(entries);
   insert(entries.begin(), entries.end());
+}
+
+std::optional<RemoteFrontEnd> LaunchRecord::find_peer() const {
+  if (!plan || plan->has_remote_front_end() || front_ends.empty() || front_ends.front().address.empty())
+    return std::nullopt;
+  return front_ends.front();
+}
+
+LaunchRecord decode_launch_record(std::string_view bytes) {
+  const LaunchRecord damaged_record{.is_damaged = true};
+  return consume_prefix(bytes, kRecordHeader) ? decode_value<LaunchRecord>(bytes).value_or(damaged_record)
+                                              : damaged_record;
 }
 
 std::string encode_launch_record(const LaunchRecord& record) {
@@ -59,10 +42,10 @@ Status save_launch_record(const SessionDirectory& session, const LaunchRecord& r
 }
 
 LaunchRecord load_launch_record(const SessionDirectory& session) {
-  const std::string content = session.load_state(SavedState::kLaunchRecord).value_or("");
-  std::string_view bytes = content;
-  if (!consume_prefix(bytes, kRecordHeader)) return {};
-  LaunchRecord record = decode_value<LaunchRecord>(bytes).value_or(LaunchRecord{});
+  // Only `tgfs up` starts a forwarder, so its directory had a record.
+  if (!session.has_state(SavedState::kLaunchRecord))
+    return {.is_damaged = session.has_state(SavedState::kForwarded)};
+  LaunchRecord record = decode_launch_record(session.load_state(SavedState::kLaunchRecord).value_or(""));
   if (record.shutdown && session.load_state(SavedState::kEpoch).value_or("") != record.shutdown->epoch)
     record.shutdown.reset();
   return record;
@@ -91,32 +74,18 @@ Status check_same_release(const SessionDirectory& session) {
                     session.get_path());
 }
 
-Result<SessionDirectory> open_original_directory(const LaunchRecord& record) {
-  return SessionDirectory::open(get_tag_path(record.session_tag));
+LaunchRecord make_peer_record(const SessionDirectory& session, LaunchRecord record,
+                              const std::string& peer_host) {
+  record.front_ends = {{std::exchange(record.own_host, peer_host), session.get_path(), get_tgfs_path(),
+                        session.load_state(SavedState::kAddress).value_or("")}};
+  if (record.plan) record.plan->mount_point.clear();
+  return record;
 }
 
-std::string get_launch_tag(const SessionDirectory& session) {
-  return resolve_saved_tag(session, &LaunchRecord::session_tag);
-}
-
-std::string get_agent_tag(const SessionDirectory& session) {
-  return resolve_saved_tag(session, &LaunchRecord::agent_tag);
-}
-
-std::string choose_agent_tag(const SessionDirectory& session) {
-  std::string tag = get_session_tag(session);
-  std::set<std::string> running_tags = list_running_tags();
-  running_tags.erase(tag);
-  if (running_tags.empty()) return tag;
-  // Another session's directory can be on a hung file system.
-  const auto task = std::make_shared<std::packaged_task<std::set<std::string>()>>(
-      std::bind_front(load_agent_tags, std::move(running_tags)));
-  std::future<std::set<std::string>> result = task->get_future();
-  run_detached([task] { (*task)(); });
-  if (result.wait_for(kRecordTimeout) != std::future_status::ready) return tag;
-  const std::set<std::string> used_tags = result.get();
-  while (used_tags.contains(tag)) tag += '+';
-  return tag;
+std::string get_session_tag(const SessionDirectory& session) {
+  // A daemon replaces a deleted marker with a new ID.
+  std::string session_id = load_launch_record(session).session_id;
+  return session_id.empty() ? session.load_session_id() : session_id;
 }
 
 }  // namespace tgfs

@@ -1,5 +1,6 @@
 // The one record of a session that `tgfs up`, `down` and `remove` keep: what the session consists of, how it
-// was launched, and what may remain of it. They change it under the launch lock, with one atomic write.
+// was launched, and what may remain of it. They change it under the launch lock, with one atomic write. The
+// standby's host has a copy.
 #pragma once
 
 #include <map>
@@ -15,6 +16,8 @@ namespace tgfs {
 
 // Stands for the nodes of a session whose roster is not available.
 inline constexpr const char* kUnknownNodes = "unknown_nodes";
+// Stands for the front end that does not serve.
+inline constexpr const char* kOtherFrontEnd = "standby";
 
 // What may remain of a daemon, and on the host of that name, after the front end has ended its tree.
 struct Remnant {
@@ -42,8 +45,9 @@ struct TreeShutdown {
 
 struct LaunchRecord {
   std::optional<LaunchPlan> plan;  // A session that `tgfsd` has started has none.
-  std::string session_tag;
-  std::string agent_tag;             // As AgentRequest::session_tag.
+  std::string session_id;
+  std::string previous_session_id;   // Of the directory. This session takes over its stopped processes.
+  std::string own_host;              // The name by which the other front end's host reaches this one.
   std::string job_start_time;        // As RunningJob::start_time.
   std::vector<std::string> aliases;  // The hosts that `up` has taken out of the plan.
   std::string working_directory;     // Of the `up` that started the forwarder, for its launcher's paths.
@@ -51,16 +55,26 @@ struct LaunchRecord {
   std::optional<Duration> launch_timeout;  // `--timeout`, once each agent has reported or timed out.
   // Those whose node server has joined, which an older copy of the roster does not show.
   std::vector<std::string> started_hosts;
-  std::vector<RemoteFrontEnd> front_ends;  // A remote primary precedes the standby.
+  // Those of other directories. A remote primary precedes the standby.
+  std::vector<RemoteFrontEnd> front_ends;
+  bool is_standby_removed = false;  // The user has given up the front end that does not serve.
   // Before the shutdown, only the daemons that the roster may lack: removed ones, and those of a lost roster.
   RemnantTable remnants;
   std::optional<TreeShutdown> shutdown;
 
-  TGFS_FIELDS(plan, session_tag, agent_tag, job_start_time, aliases, working_directory,
-              has_remote_tgfs_option, launch_timeout, started_hosts, front_ends, remnants, shutdown)
+  bool is_damaged = false;  // Not saved: the file exists, but has no record.
+
+  bool is_standby_host(const std::string& host) const { return plan && host == plan->standby_host; }
+  // Returns the other front end of a session that has one in this directory, if it has ever been ready.
+  std::optional<RemoteFrontEnd> find_peer() const;
+
+  TGFS_FIELDS(plan, session_id, previous_session_id, own_host, job_start_time, aliases, working_directory,
+              has_remote_tgfs_option, launch_timeout, started_hosts, front_ends, is_standby_removed, remnants,
+              shutdown)
 };
 
 std::string encode_launch_record(const LaunchRecord& record);
+LaunchRecord decode_launch_record(std::string_view bytes);
 // Also saves the plan's copy of the workload, which simulated daemons load.
 Status save_launch_record(const SessionDirectory& session, const LaunchRecord& record);
 // Returns an empty record if none is saved, and no `shutdown` if a front end has started since.
@@ -71,17 +85,12 @@ Status update_launch_record(const SessionDirectory& session,
 // Returns EPROTO if the record or the roster has the format of another release.
 Status check_same_release(const SessionDirectory& session);
 
-// Opens the directory that now has the path at which the session of `record` was launched.
-Result<SessionDirectory> open_original_directory(const LaunchRecord& record);
+// Returns the record of `session` as the front end on `peer_host` keeps it.
+LaunchRecord make_peer_record(const SessionDirectory& session, LaunchRecord record,
+                              const std::string& peer_host);
 
-// Returns the tag with which the node servers were launched. It differs from get_session_tag on another host
-// and after a move of the directory.
-std::string get_launch_tag(const SessionDirectory& session);
-// Like get_launch_tag, for the daemons that agents start.
-std::string get_agent_tag(const SessionDirectory& session);
-
-// Returns the agent tag of a new ssh session. It is that of get_session_tag, unless a running session of this
-// host has that one from before its directory was moved.
-std::string choose_agent_tag(const SessionDirectory& session);
+// Returns the session's ID, which is the tag of the processes that commands on this host start. An agent's
+// have the tag of format_server_id. Without a session it is empty, which no process has.
+std::string get_session_tag(const SessionDirectory& session);
 
 }  // namespace tgfs

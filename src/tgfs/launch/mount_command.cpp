@@ -5,7 +5,7 @@
 #include "tgfs/launch/commands.h"
 #include "tgfs/launch/daemon_start.h"
 #include "tgfs/launch/health.h"
-#include "tgfs/launch/session_processes.h"
+#include "tgfs/launch/launch_record.h"
 
 namespace tgfs {
 namespace {

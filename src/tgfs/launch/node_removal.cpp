@@ -2,6 +2,7 @@
 
 #include "base/sets/name_set.h"
 #include "client/admin_client.h"
+#include "tgfs/launch/health.h"
 #include "tgfs/launch/launch_record.h"
 
 namespace tgfs {
@@ -19,6 +20,25 @@ Status remove_unconfirmed_nodes(const SessionDirectory& session, LaunchRecord re
                     fold_names(unconfirmed_nodes));
 }
 
+// A front end that waits for the other one answers no client, and reads the request from its directory.
+Status remove_other_front_end(const SessionDirectory& session) {
+  constexpr Duration kProbeTimeout = std::chrono::seconds(2);
+  const LaunchRecord record = load_launch_record(session);
+  const bool is_planned = !record.front_ends.empty() || (record.plan && !record.plan->standby_host.empty());
+  Result<AdminClient> client = AdminClient::connect(session.get_path());
+  if (!client && !is_planned) return forward_error(client);
+  const Result<Counters> counters =
+      client.and_then([&](AdminClient& value) { return value.get_counters(kProbeTimeout); });
+  if (counters && has_standby(*counters)) return make_error(EBUSY, "{} is up", kOtherFrontEnd);
+  Status status = counters || record.shutdown ? Status() : session.save_state(SavedState::kPeerRemoval, "");
+  if (status && client) {
+    status = client->remove_daemons(kOtherFrontEnd);
+    session.remove_state(SavedState::kPeerRemoval);
+  }
+  if (!is_planned || (!status && status.error().code != ENOENT)) return status;
+  return update_launch_record(session, [](LaunchRecord& saved) { saved.is_standby_removed = true; });
+}
+
 }  // namespace
 
 Status remove_daemons(const SessionDirectory& session, const std::string& names) {
@@ -26,6 +46,9 @@ Status remove_daemons(const SessionDirectory& session, const std::string& names)
   if (!removed_names) return forward_error(removed_names);
   if (Status status = check_same_release(session); !status) return status;
   const LaunchRecord previous_record = load_launch_record(session);
+  const HostList hosts = previous_record.plan.value_or(LaunchPlan{}).hosts;
+  if (names == kOtherFrontEnd && std::ranges::count(hosts, names) == 0)
+    return remove_other_front_end(session);
   Result<AdminClient> client = AdminClient::connect(session.get_path());
   if (!client && !previous_record.shutdown) return forward_error(client);
   if (!client) return remove_unconfirmed_nodes(session, previous_record, *removed_names);

@@ -21,6 +21,7 @@ namespace {
 // One compound command, so that the shell has read all of it before a file follows. It never returns, or the
 // shell would run the rest of a file. A request names the file, its decoder, and the directory of the private
 // C library, if any. The response is a line with the encoded and the decoded size, and then the bytes.
+// Containers that share a directory can have equal PIDs, so temporary names have a UUID.
 constexpr std::string_view kScript = R"sh({{
 fail() {{ echo "tgfs-copy-error $1"; exit 1; }}
 has_programs() {{ [ -f "$directory/ready" ] && [ -f "$directory/tgfs" ] && [ -f "$directory/tgfsd" ]; }}
@@ -29,9 +30,9 @@ use_directory() {{
   [ -d "$directory" ] || mkdir -m 700 "$directory" || return
   [ -O "$directory" ] && [ ! -h "$directory" ] || return
   has_programs && return
-  echo : > "$directory/probe$$" && chmod 700 "$directory/probe$$" && "$directory/probe$$"
+  echo : > "$directory/probe$unique" && chmod 700 "$directory/probe$unique" && "$directory/probe$unique"
   status=$?
-  rm -f "$directory/probe$$"
+  rm -f "$directory/probe$unique"
   [ $status = 0 ] || rmdir "$directory"
   return $status
 }} 2> /dev/null
@@ -45,9 +46,9 @@ choose_directory() {{
 receive_file() {{
   file=$directory/$1
   echo "tgfs-copy $1 ${{decoder% *}} $2"
-  read -r encoded_size size && error=$(head -c "$encoded_size" | $decoder 2>&1 > "$file.$$") &&
-    [ $(wc -c < "$file.$$") = "$size" ] && chmod 700 "$file.$$" && mv -f "$file.$$" "$file" && return
-  rm -f "$file.$$"
+  read -r encoded_size size && error=$(head -c "$encoded_size" | $decoder 2>&1 > "$file.$unique") &&
+    [ $(wc -c < "$file.$unique") = "$size" ] && chmod 700 "$file.$unique" && mv -f "$file.$unique" "$file" && return
+  rm -f "$file.$unique"
   fail "cannot copy the programs to $directory: $(echo ${{error:-the transfer is incomplete}})"
 }}
 receive_programs() {{
@@ -59,6 +60,7 @@ done
 machine=$(uname -m 2> /dev/null) && [ "$machine" != {machine} ] &&
   fail "is $machine, but this tgfs is for {machine}; install tgfs there, and give --remote-tgfs"
 user=$(id -u 2> /dev/null)
+{{ read -r unique < /proc/sys/kernel/random/uuid; }} 2> /dev/null || unique=$$
 decoder=cat
 command -v gzip > /dev/null && decoder='gzip -dc'
 choose_directory

@@ -5,8 +5,6 @@
 // directory (tgfsd/forwarder_daemon.h).
 #pragma once
 
-#include <set>
-
 #include "tgfs/launch/health.h"
 #include "tgfs/launch/launch_record.h"
 
@@ -17,15 +15,28 @@ Result<std::string> start_remote_front_end(const SessionDirectory& session, cons
 // Connects the session directory, and the mount, to the front ends of the record.
 Status start_forwarder(const SessionDirectory& session, const LaunchPlan& plan);
 
-// Starts the standby of `plan`, if it has one, for the front end at `address`. Returns the cause of a failure
-// that leaves the session usable.
+// Starts the standby of `plan` for the front end at `address`, on the host that does not have that one.
+// Returns the cause of a failure that leaves the session usable.
 Result<MessagesByName> start_standby(const SessionDirectory& session, const LaunchPlan& plan,
                                      const std::string& address);
 
-// Ends the front ends of `record` that the shutdown has missed, and clears their directories. `visited_hosts`
-// have had a login of this shutdown.
-Status stop_remote_front_ends(const SessionDirectory& session, const LaunchRecord& record,
-                              const std::set<std::string>& visited_hosts);
+// For a directory without a roster: starts its front end as the standby of `peer`, which it first restarts if
+// necessary. Returns ENOENT if `peer` has no roster either.
+Result<std::string> start_as_standby(const SessionDirectory& session, const LaunchPlan& plan,
+                                     const RemoteFrontEnd& peer);
+
+// For a directory without a session: asks the standby's host of `plan` whether its front end has taken over a
+// session from this directory. If so, restores the directory's ID, key and record. Returns the cause if that
+// host does not answer.
+Result<MessagesByName> restore_from_standby(const SessionDirectory& session, const LaunchPlan& plan);
+
+// Returns whether the host of `address` refuses connections to it within `timeout`.
+bool wait_until_port_closes(const std::string& address, Duration timeout);
+
+// Ends `front_end` and the session's mounts on its host, and clears its directory. It keeps a copy of
+// `record` there if `should_keep_record` is true.
+Status stop_remote_front_end(const SessionDirectory& session, const LaunchRecord& record,
+                             const RemoteFrontEnd& front_end, bool should_keep_record, Duration timeout);
 
 // The body of `tgfs forward`: a tunnel (tunnel_control.h) to the front ends of the record.
 void run_forwarding_tunnel(const SessionDirectory& session);

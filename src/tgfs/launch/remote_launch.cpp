@@ -1,5 +1,7 @@
 #include "tgfs/launch/remote_launch.h"
 
+#include <set>
+
 #include "base/sets/balanced_tree.h"
 #include "runtime/session/session_key.h"
 #include "tgfs/command/command.h"
@@ -58,7 +60,7 @@ Status start_missing_relays(AgentRequest request, LaunchOutcome& outcome) {
 
 Result<LaunchOutcome> run_launcher(const SessionDirectory& session, const LaunchPlan& plan,
                                    const std::string& join_address) {
-  const Result<SessionKey> key = load_key(session.get_key_path());
+  const Result<SessionKey> key = load_key(session.find_key_file());
   if (!key) return forward_error(key);
   const auto format_arguments = [&](DaemonMode mode) {
     DaemonOptions options = make_daemon_options(plan, mode);
@@ -69,7 +71,9 @@ Result<LaunchOutcome> run_launcher(const SessionDirectory& session, const Launch
   const bool has_logins = plan.kind == SessionKind::kLogin;
   const size_t relay_count =
       has_logins && plan.remote.has_login_tree() ? 0 : count_inner_vertices(plan.hosts.size(), plan.fan_out);
-  const AgentRequest request{.session_tag = get_agent_tag(session),
+  const LaunchRecord record = load_launch_record(session);
+  const AgentRequest request{.session_tag = record.session_id,
+                             .previous_session_tag = record.previous_session_id,
                              .key_text = format_key(*key),
                              .join_address = join_address,
                              .node_arguments = format_arguments(DaemonMode::kNode),
@@ -111,50 +115,31 @@ std::string explain_unattached_node(const DaemonStatus& node) {
       node.parent, node.reason);
 }
 
-Duration load_launch_timeout(const SessionDirectory& session) {
-  return std::max(kDefaultLaunchTimeout, load_launch_record(session).launch_timeout.value_or(Duration{}));
-}
-
-Result<RemoteStop> stop_tagged_daemons(const SessionDirectory& session, const LaunchPlan& plan,
-                                       const std::string& tag, HostList hosts, StopPolicy stop_policy,
-                                       bool has_unconfirmed_node) {
-  AgentRequest request{.should_stop = true,
-                       .stop_policy = stop_policy,
-                       .session_tag = tag,
-                       .join_address = session.load_state(SavedState::kAddress).value_or(""),
-                       .remote = plan.remote,
-                       .fan_out = plan.fan_out,
-                       .timeout = has_unconfirmed_node ? load_launch_timeout(session) : kStopTimeout,
-                       .delegated_hosts = std::move(hosts)};
-  RemoteStop outcome;
-  MessagesByName& errors = outcome.errors;
-  for (const std::string& host : request.delegated_hosts) errors[host] = "no report";
-  return run_agents(session, plan.kind, request,
-                    [&](const HostReport& report) {
-                      errors[report.host] = report.error;
-                      if (report.was_reached && report.error.empty()) errors.erase(report.host);
-                      if (!report.unresolved_paths.empty())
-                        outcome.unresolved_paths[report.host] = report.unresolved_paths;
-                    })
-      .map([&] { return outcome; });
-}
-
 }  // namespace
 
 Result<RemoteStart> start_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan,
                                          const std::string& join_address) {
-  const auto save_launch = [&](std::optional<Duration> timeout, const HostList& started_hosts) {
-    return update_launch_record(session, [&](LaunchRecord& record) {
-      record.launch_timeout = timeout;
-      record.started_hosts = started_hosts;
-    });
-  };
+  const LaunchRecord previous = load_launch_record(session);
   const Status cleared =
-      load_launch_record(session).launch_timeout ? save_launch(std::nullopt, {}) : Status();
+      previous.launch_timeout
+          ? update_launch_record(session, [](LaunchRecord& record) { record.launch_timeout.reset(); })
+          : Status();
   Result<LaunchOutcome> outcome = cleared.and_then([&] { return run_launcher(session, plan, join_address); });
   if (!outcome) return forward_error(outcome);
-  if (const Status saved = save_launch(plan.timeout, outcome->started_hosts); !saved)
-    return forward_error(saved);
+  std::set<std::string> started_hosts(previous.started_hosts.begin(), previous.started_hosts.end());
+  // Of two names of one host, the one stays that may have stopped processes.
+  HostList hosts = plan.hosts;
+  std::stable_partition(hosts.begin(), hosts.end(),
+                        [&](const std::string& host) { return started_hosts.contains(host); });
+  started_hosts.insert(outcome->started_hosts.begin(), outcome->started_hosts.end());
+  const Status saved = update_launch_record(session, [&](LaunchRecord& record) {
+    record.launch_timeout = plan.timeout;
+    record.started_hosts = {started_hosts.begin(), started_hosts.end()};
+  });
+  if (!saved) return forward_error(saved);
+  // The step must survive an orderly shutdown of this host.
+  if (plan.kind == SessionKind::kSrun && plan.remote.has_allocation() && !plan.standby_host.empty())
+    release_job_steps(previous.session_id);
   if (!outcome->warnings.empty()) print_diagnostic("warning:" + format_messages(outcome->warnings));
 
   Result<AdminClient> client = AdminClient::connect(session.get_path());
@@ -171,32 +156,33 @@ Result<RemoteStart> start_remote_daemons(const SessionDirectory& session, const 
       outcome->errors.emplace(daemon.identity.name, explain_unattached_node(daemon));
     }
   }
-  return RemoteStart{outcome->errors, find_aliases(plan.hosts, outcome->host_ids)};
+  return RemoteStart{outcome->errors, find_aliases(hosts, outcome->host_ids)};
 }
 
-Result<RemoteStop> stop_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan,
-                                       HostList hosts, StopPolicy stop_policy, bool has_unconfirmed_node) {
-  const std::string tag = get_agent_tag(session);
-  Result<RemoteStop> outcome =
-      stop_tagged_daemons(session, plan, tag, hosts, stop_policy, has_unconfirmed_node);
-  const LaunchRecord record = load_launch_record(session);
-  const std::string& saved_tag = record.agent_tag;
-  if (!outcome || saved_tag.empty() || saved_tag == tag) return outcome;
-  // The session at this directory's original path has taken over `saved_tag`, but only on its own hosts.
-  const std::optional<LaunchPlan> other_plan =
-      open_original_directory(record).map(load_launch_record).value_or(LaunchRecord{}).plan;
-  if (!other_plan) return outcome;
-  const std::set<std::string> other_hosts(other_plan->hosts.begin(), other_plan->hosts.end());
-  std::erase_if(hosts, [&](const std::string& host) {
-    return other_hosts.contains(host) || outcome->errors.contains(host);
-  });
-  if (hosts.empty()) return outcome;
-  return stop_tagged_daemons(session, plan, saved_tag, std::move(hosts), stop_policy, has_unconfirmed_node)
-      .map([&](RemoteStop later) {
-        later.errors.merge(outcome->errors);
-        later.unresolved_paths.merge(outcome->unresolved_paths);
-        return later;
-      });
+Result<RemoteStop> stop_remote_daemons(const SessionDirectory& session, const LaunchRecord& record,
+                                       const std::string& fingerprint, HostList hosts, StopPolicy stop_policy,
+                                       Duration timeout) {
+  const LaunchPlan plan = record.plan.value_or(LaunchPlan{});
+  const AgentRequest request{.should_stop = true,
+                             .stop_policy = stop_policy,
+                             .session_tag = record.session_id,
+                             .previous_session_tag = record.previous_session_id,
+                             .fingerprint = fingerprint,
+                             .remote = plan.remote,
+                             .fan_out = plan.fan_out,
+                             .timeout = timeout,
+                             .delegated_hosts = std::move(hosts)};
+  RemoteStop outcome;
+  MessagesByName& errors = outcome.errors;
+  for (const std::string& host : request.delegated_hosts) errors[host] = "no report";
+  return run_agents(session, plan.kind, request,
+                    [&](const HostReport& report) {
+                      errors[report.host] = report.error;
+                      if (report.was_reached && report.error.empty()) errors.erase(report.host);
+                      if (!report.unresolved_paths.empty())
+                        outcome.unresolved_paths[report.host] = report.unresolved_paths;
+                    })
+      .map([&] { return outcome; });
 }
 
 }  // namespace tgfs

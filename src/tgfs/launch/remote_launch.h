@@ -4,7 +4,7 @@
 #include "tgfs/launch/agent_protocol.h"
 #include "tgfs/launch/health.h"
 #include "tgfs/launch/host_list.h"
-#include "tgfs/launch/launch_plan.h"
+#include "tgfs/launch/launch_record.h"
 
 namespace tgfs {
 
@@ -25,9 +25,9 @@ struct RemoteStop {
   std::map<std::string, std::vector<std::string>> unresolved_paths;  // By host, as in ShutdownReport.
 };
 
-// Kills the daemons that `start_remote_daemons` started on `hosts`. With `has_unconfirmed_node`, the logins
-// get at least as much time as those of the launch.
-Result<RemoteStop> stop_remote_daemons(const SessionDirectory& session, const LaunchPlan& plan,
-                                       HostList hosts, StopPolicy stop_policy, bool has_unconfirmed_node);
+// Kills the daemons that `start_remote_daemons` started on `hosts`. `fingerprint` is as in AgentRequest.
+Result<RemoteStop> stop_remote_daemons(const SessionDirectory& session, const LaunchRecord& record,
+                                       const std::string& fingerprint, HostList hosts, StopPolicy stop_policy,
+                                       Duration timeout);
 
 }  // namespace tgfs

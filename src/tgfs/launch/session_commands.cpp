@@ -32,10 +32,15 @@ Result<ExitStatus> run_down(const CommandContext& context, StopPolicy stop_polic
                     outcome->unconfirmed_nodes));
   }
   if (!outcome->pending_nodes.empty()) print_diagnostic(explain_pending_nodes(outcome->pending_nodes));
+  if (!outcome->unreached_front_ends.empty() && session->has_state(SavedState::kLaunchRecord)) {
+    print_diagnostic(
+        fmt::format("run `tgfs down` again when {} is reachable, or give it up with `tgfs remove {}`",
+                    outcome->unreached_front_ends, kOtherFrontEnd));
+  }
   const bool is_resolved = outcome->unresolved_paths.empty() && outcome->unresolved_nodes.empty();
   if (!is_resolved) print_diagnostic(explain_unresolved_stops(*outcome));
   return get_exit_status(is_resolved && outcome->unconfirmed_nodes.empty() &&
-                         outcome->unreached_daemons.empty());
+                         outcome->unreached_daemons.empty() && outcome->unreached_front_ends.empty());
 }
 
 Result<ExitStatus> run_remove(const CommandContext& context, const std::string& names) {

@@ -1,6 +1,7 @@
 #include "tgfs/launch/session_processes.h"
 
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -8,7 +9,6 @@
 #include <optional>
 
 #include "base/common/child_process.h"
-#include "base/common/host_name.h"
 #include "base/common/text.h"
 #include "base/common/time.h"
 #include "provider/process/polling.h"
@@ -133,28 +133,38 @@ Status end_processes(const std::string& tag,
   return {};
 }
 
+// Returns the rest of the entry that starts with `prefix`.
+std::string find_entry(const std::string& entries, const std::string& prefix) {
+  const size_t index = ('\0' + entries).find('\0' + prefix);
+  return index == std::string::npos ? "" : &entries[index + prefix.size()];
+}
+
+// Returns an empty string unless `pid` is a front end or its supervisor, with that option.
+std::string read_front_end_directory(pid_t pid) {
+  if (read_process_file(pid, "comm") != "tgfsd\n") return "";
+  const std::string arguments = read_process_file(pid, "cmdline");
+  return has_entry(arguments, "--role=front_end") ? find_entry(arguments, "--session=") : "";
+}
+
+// Whether `pid` has a descriptor of `session`, or of a deleted directory. In another mount namespace, an
+// equal path can be another directory.
+bool has_same_or_deleted_directory(pid_t pid, const SessionDirectory& session) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(fmt::format("/proc/{}/fd", pid), error), end; entry != end;
+       entry.increment(error)) {
+    struct stat status {};
+    if (std::error_code ignored;
+        stat(entry->path().c_str(), &status) == 0 && S_ISDIR(status.st_mode) &&
+        (status.st_nlink == 0 || std::filesystem::equivalent(entry->path(), session.get_path(), ignored)))
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 std::string read_process_file(pid_t pid, std::string_view name) {
   return read_file(fmt::format("/proc/{}/{}", pid, name)).value_or("");
-}
-
-std::string get_session_tag(const SessionDirectory& session) {
-  std::error_code error;
-  const std::filesystem::path path = std::filesystem::canonical(session.get_path(), error);
-  return fmt::format("{}:{}", get_host_name(), error ? session.get_path() : path.string());
-}
-
-std::set<std::string> list_running_tags() {
-  const std::string prefix = '\0' + format_tag_variable("");
-  std::set<std::string> tags;
-  for (const pid_t pid : process::list_ids("/proc").value_or(std::vector<pid_t>())) {
-    if (!is_session_command(read_process_file(pid, "comm"))) continue;
-    const std::string environment = '\0' + read_process_file(pid, "environ");
-    if (const size_t index = environment.find(prefix); index != std::string::npos)
-      tags.emplace(&environment[index + prefix.size()]);
-  }
-  return tags;
 }
 
 std::string get_tgfs_path() {
@@ -215,8 +225,6 @@ std::vector<pid_t> list_remaining_tracers() {
   return pids;
 }
 
-bool has_session_tag(const std::string& tag, pid_t pid) { return classify_process(tag, pid).has_value(); }
-
 bool has_session_processes(const std::string& tag) {
   return std::ranges::any_of(find_session_processes(tag), [](const SessionProcess& process) {
     return process.kind != ProcessKind::kReaper;
@@ -261,6 +269,20 @@ Status end_session_on_host(const std::string& tag, StopPolicy policy,
   });
 }
 
+Status adopt_tagged_stops(const std::string& previous_tag, const std::string& tag) {
+  return process::adopt_stops(process::get_stop_session(previous_tag), {process::get_stop_session(tag)});
+}
+
+void release_job_steps(const std::string& tag) {
+  const std::vector<SessionProcess> processes = find_session_processes(tag);
+  // srun has a child of the same name, which cancels the step if it outlives srun.
+  for (const int number : {SIGSTOP, SIGKILL}) {
+    for (const SessionProcess& process : processes) {
+      if (process.kind == ProcessKind::kSrun) signal_session_process(tag, process, number);
+    }
+  }
+}
+
 void cancel_job_step(const std::string& tag, pid_t reaper_pid) {
   for (const SessionProcess& process : find_session_processes(tag)) {
     if (process.kind != ProcessKind::kSrun) continue;
@@ -288,21 +310,39 @@ Status check_front_end_is_local(const SessionDirectory& session) {
       session.get_path());
 }
 
-bool end_abandoned_front_end(const std::string& tag) {
-  bool was_found = false;
-  for (const SessionProcess& process : find_session_processes(tag)) {
-    const auto front_end = Process::open(process.pid);
-    if (process.kind != ProcessKind::kDaemon ||
-        !has_entry(read_process_file(process.pid, "cmdline"), "--role=front_end"))
-      continue;
+std::set<std::string> list_front_end_directories(const std::string& tag) {
+  std::set<std::string> directories;
+  for (const SessionProcess& process : find_session_processes(tag))
+    directories.insert(read_front_end_directory(process.pid));
+  directories.erase("");
+  return directories;
+}
+
+std::set<std::string> end_abandoned_front_ends(const SessionDirectory& session) {
+  std::set<std::string> tags;
+  for (const pid_t pid : process::list_ids("/proc").value_or(std::vector<pid_t>())) {
+    if (read_front_end_directory(pid) != session.get_path()) continue;
+    const auto front_end = Process::open(pid);
+    const std::string tag = find_entry(read_process_file(pid, "environ"), format_tag_variable(""));
+    if (tag.empty() || !has_same_or_deleted_directory(pid, session)) continue;
     continue_session_processes(tag);
     for (const int number : {SIGTERM, SIGKILL}) {
-      signal_session_process(tag, process, number);
+      send_signal(front_end, number);
       wait_for_exit(front_end, Clock::now() + kShutdownTimeout);
     }
-    was_found = true;
+    tags.insert(tag);
   }
-  return was_found;
+  return tags;
+}
+
+Status kill_tagged_front_ends(const std::string& tag) {
+  return end_processes(tag, [&] {
+    std::vector<SessionProcess> processes = find_session_processes(tag);
+    std::erase_if(processes, [](const SessionProcess& process) {
+      return read_front_end_directory(process.pid).empty();
+    });
+    return processes;
+  });
 }
 
 void kill_front_end(const SessionDirectory& session) {

@@ -2,9 +2,12 @@
 
 #include <set>
 
+#include "base/common/host_name.h"
 #include "base/common/thread_pool.h"
+#include "base/sets/name_set.h"
 #include "client/client.h"
 #include "provider/process/capture/user_mode_timer.h"
+#include "provider/process/polling.h"
 #include "provider/simulated/workload.h"
 #include "runtime/session/private_file.h"
 #include "tgfs/launch/agent.h"
@@ -13,8 +16,8 @@
 #include "tgfs/launch/remote_front_end.h"
 #include "tgfs/launch/remote_launch.h"
 #include "tgfs/launch/session_processes.h"
+#include "tgfs/launch/session_repair.h"
 #include "tgfs/launch/session_stop.h"
-#include "tgfsd/session_record.h"
 
 namespace tgfs {
 namespace {
@@ -77,20 +80,66 @@ Result<RemoteStart> start_nodes(const SessionDirectory& session, const LaunchPla
   return {};
 }
 
+// The record precedes the new ID, so that no interruption loses the previous one.
+Status create_session(const SessionDirectory& session, const StartRequest& request) {
+  LaunchRecord record = request.record;
+  record.plan = request.plan;
+  record.own_host = get_host_name();
+  const std::string previous_id = session.load_session_id();
+  // The daemons of `tgfs sim join` become part of the session.
+  const Result<std::string> session_id =
+      has_session_processes(previous_id) ? previous_id : generate_session_id();
+  if (!session_id) return forward_error(session_id);
+  record.session_id = *session_id;
+  if (previous_id != *session_id) record.previous_session_id = previous_id;
+  Status status = previous_id.empty() ? session.save_session_id(*session_id) : Status();
+  if (status) status = save_launch_record(session, record);
+  if (status && !record.previous_session_id.empty()) {
+    status = session.save_session_id(*session_id).and_then([&] {
+      return adopt_tagged_stops(previous_id, *session_id);
+    });
+  }
+  if (!status || !request.key) return status;
+  return write_private_file(session.get_key_path(), format_key(*request.key), IfExists::kReplace)
+      .and_then([&] { return session.save_state(SavedState::kKeyFile, request.key_file); });
+}
+
+// Two node servers on one host would present each process twice, and send it each signal twice.
+Status remove_aliases(const SessionDirectory& session, const MessagesByName& aliases) {
+  print_diagnostic("leaving out:" + format_messages(aliases));
+  HostList hosts;
+  for (const auto& [alias, message] : aliases) hosts.push_back(alias);
+  LaunchRecord record = load_launch_record(session);
+  const Result<RemoteStop> stopped =
+      stop_remote_daemons(session, record, "", hosts, StopPolicy::kKeepHolders, kDefaultLaunchTimeout);
+  if (!stopped) return forward_error(stopped);
+  if (!stopped->errors.empty())
+    return make_error(EBUSY, "cannot end a host's second node server:{}", format_messages(stopped->errors));
+  Result<AdminClient> client = AdminClient::connect(session.get_path());
+  const auto topology = client.and_then([](AdminClient& value) { return value.get_topology(); });
+  if (!topology) return forward_error(topology);
+  HostList names = hosts;
+  for (const std::string& host : hosts) {
+    if (std::ranges::count(*topology, get_relay_name(host),
+                           [](const DaemonStatus& daemon) { return daemon.identity.name; }) > 0)
+      names.push_back(get_relay_name(host));
+  }
+  // The front end refuses until it has noticed their exit.
+  Status status;
+  process::wait_until(kRecoveryStallTimeout, [&] {
+    status = client->remove_daemons(fold_names(names));
+    return status || status.error().code != EBUSY;
+  });
+  const auto is_alias = [&](const std::string& host) { return aliases.contains(host); };
+  if (record.plan) std::erase_if(record.plan->hosts, is_alias);
+  std::erase_if(record.started_hosts, is_alias);
+  record.aliases.insert(record.aliases.end(), hosts.begin(), hosts.end());
+  return status.and_then([&] { return save_launch_record(session, record); });
+}
+
 Result<MessagesByName> start_daemons(const SessionDirectory& session, const StartRequest& request) {
   const LaunchPlan& plan = request.plan;
-  LaunchRecord record = request.record;
-  record.session_tag = get_session_tag(session);
-  // srun and held logins run on this host with the agents' tag, and are found by the session's.
-  record.agent_tag = plan.kind == SessionKind::kLogin && !plan.remote.is_login_held
-                         ? choose_agent_tag(session)
-                         : record.session_tag;
-  record.plan = plan;
-  Status saved = save_launch_record(session, record);
-  if (saved && request.key)
-    saved = write_private_file(session.get_key_path(), format_key(*request.key), IfExists::kReplace);
-  if (saved && request.key) saved = session.save_state(SavedState::kKeyFile, request.key_file);
-  if (!saved) return forward_error(saved);
+  if (const Status created = create_session(session, request); !created) return forward_error(created);
   if (plan.kind == SessionKind::kLocal) return start_local_daemons(session, plan);
   const Result<std::string> address = start_front_end(session, plan);
   if (!address) return forward_error(address);
@@ -105,13 +154,11 @@ Result<MessagesByName> start_daemons(const SessionDirectory& session, const Star
   Result<RemoteStart> started = start_nodes(session, plan, *address);
   if (!started) return forward_error(started);
   if (started->aliases.empty()) {
-    if (!plan.has_remote_front_end()) failures = start_standby(session, plan, *address);
-    if (failures) failures->merge(started->failures);
+    failures->merge(started->failures);
     return failures;
   }
 
-  // Two node servers on one host would present each process twice, and send it each signal twice. Starting
-  // again keeps the second name off the roster, where results would name it as a missing node.
+  // Starting again keeps the second name off the roster, and its relay out of the tree.
   print_diagnostic("leaving out:" + format_messages(started->aliases));
   if (const auto stopped = undo_launch(session); !stopped) return forward_error(stopped);
   StartRequest reduced = request;
@@ -128,9 +175,10 @@ void warm_up_daemons(const SessionDirectory& session) {
   });
 }
 
-// Returns EHOSTUNREACH if no node server is up.
-Result<ExitStatus> report_session(const SessionDirectory& session, const LaunchPlan& plan,
-                                  std::string_view event, const MessagesByName& failures) {
+// The last step of each `tgfs up`: starts what is missing, unless that has just failed, and prints the
+// summary. Returns EHOSTUNREACH if no node server is up.
+Result<ExitStatus> complete_session(const SessionDirectory& session, const LaunchPlan& plan,
+                                    std::string_view event, MessagesByName failures) {
   const auto counters = AdminClient::connect(session.get_path()).and_then([](AdminClient client) {
     return client.get_counters();
   });
@@ -139,13 +187,18 @@ Result<ExitStatus> report_session(const SessionDirectory& session, const LaunchP
   if (nodes.up_count == 0 && plan.kind != SessionKind::kFrontEndOnly) {
     return make_error(EHOSTUNREACH, "no node server is up:{}", format_messages(failures));
   }
+  Result<MessagesByName> missing =
+      failures.contains(kOtherFrontEnd) ? MessagesByName() : start_missing_daemons(session, plan);
+  if (!missing) return forward_error(missing);
+  failures.merge(*missing);
   std::string summary = fmt::format("{} session {}: {} of {} nodes up", event, session.get_path(),
                                     nodes.up_count, nodes.get_total());
   if (!plan.mount_point.empty()) summary += ", mounted on " + plan.mount_point;
   for (const RemoteFrontEnd& front_end : load_launch_record(session).front_ends) {
-    if (!front_end.address.empty())
-      summary += fmt::format("\n{}: {}:{}", front_end.host == plan.standby_host ? "standby" : "front_end",
-                             front_end.host, front_end.directory);
+    const bool is_standby = front_end.host == plan.standby_host;
+    if (!front_end.address.empty() && !(is_standby && failures.contains(kOtherFrontEnd)))
+      summary += fmt::format("\n{}: {}:{}", is_standby ? "standby" : "front_end", front_end.host,
+                             front_end.directory);
   }
   if (plan.kind == SessionKind::kFrontEndOnly) {
     summary += fmt::format("\naddress: {}\nkey_file: {}",
@@ -175,17 +228,16 @@ Status check_same_options(const SessionDirectory& session, const LaunchPlan& sav
   const Result<SessionKey> key = load_key(session.find_key_file());
   if (request.key && key && *key != *request.key) options.emplace_back("--key-file");
   if (options.empty()) return {};
-  return make_error(
-      EBUSY,
-      "the session in {} lost its front end, and has other options ({}); continue it with a plain "
-      "`tgfs up`, or end it with `tgfs down`",
-      session.get_path(), fmt::join(options, ", "));
+  return make_error(EBUSY,
+                    "the session in {} has other options ({}); continue it with a plain "
+                    "`tgfs up`, or end it with `tgfs down`",
+                    session.get_path(), fmt::join(options, ", "));
 }
 
 Result<ExitStatus> reattach_daemons(const SessionDirectory& session, const LaunchPlan& plan,
                                     const StartRequest& request) {
   const auto report_recovery = [&](const MessagesByName& failures) {
-    return report_session(session, plan, "recovered", failures);
+    return complete_session(session, plan, "recovered", failures);
   };
   const bool needs_rejoin = !has_roster(session, plan) && plan.hosts.size() > plan.fan_out;
   const Duration stall_timeout = needs_rejoin ? kRejoinStallTimeout : kRecoveryStallTimeout;
@@ -198,15 +250,36 @@ Result<ExitStatus> reattach_daemons(const SessionDirectory& session, const Launc
           return wait_for_roster(session, std::nullopt, stall_timeout);
         }).and_then(report_recovery);
   if (status || status.error().code != EHOSTUNREACH || !request.plan.has_launcher()) return status;
-  // New node servers take over the processes that the old ones stopped.
-  return start_remote_daemons(session, plan, *address).and_then([&](const RemoteStart& started) {
-    return report_recovery(started.failures);
+  // New node servers take over the processes that the old ones stopped. This front end may be the standby.
+  const auto topology = AdminClient::connect(session.get_path()).and_then([](AdminClient client) {
+    return client.get_topology();
   });
+  if (!topology) return forward_error(topology);
+  return start_remote_daemons(session, plan, topology->front().identity.address)
+      .and_then([&](const RemoteStart& started) {
+        return (started.aliases.empty() ? Status() : remove_aliases(session, started.aliases)).and_then([&] {
+          return report_recovery(started.failures);
+        });
+      });
 }
 
 Status restore_missing_key(const SessionDirectory& session, const StartRequest& request) {
   if (!request.key || load_key(session.find_key_file())) return {};
   return write_private_file(session.get_key_path(), format_key(*request.key), IfExists::kReplace);
+}
+
+// Returns the saved `plan` with the options that each `tgfs up` decides.
+LaunchPlan apply_launch_options(const SessionDirectory& session, LaunchPlan plan,
+                                const StartRequest& request) {
+  plan.should_restart = request.plan.should_restart || !plan.standby_host.empty();
+  plan.timeout = request.plan.timeout;
+  if (!request.plan.has_launcher()) return plan;
+  const RemoteSettings saved = std::exchange(plan.remote, request.plan.remote);
+  if (std::getenv("TGFS_SSH_COMMAND") == nullptr && !has_option(request, "--ssh-command"))
+    plan.remote.ssh_command = saved.ssh_command;
+  if (load_launch_record(session).has_remote_tgfs_option && !has_option(request, "--remote-tgfs"))
+    plan.remote.tgfs_path = saved.tgfs_path;
+  return plan;
 }
 
 // Takes back the daemons of a crashed front end. Returns EHOSTUNREACH if no node server answers.
@@ -221,34 +294,32 @@ Result<ExitStatus> recover_session(const SessionDirectory& session, LaunchPlan p
     });
   }
   if (!checked) return forward_error(checked);
-  plan.should_restart = request.plan.should_restart;
-  plan.timeout = request.plan.timeout;
   // The plan lacks the mount of a front end that was started with `tgfsd`.
   const std::string saved_mount_point = session.load_state(SavedState::kMountPoint).value_or("");
   if (plan.mount_point.empty()) plan.mount_point = saved_mount_point;
   if (!request.plan.mount_point.empty()) plan.mount_point = request.plan.mount_point;
-  if (request.plan.has_launcher()) {
-    const RemoteSettings saved = std::exchange(plan.remote, request.plan.remote);
-    if (std::getenv("TGFS_SSH_COMMAND") == nullptr && !has_option(request, "--ssh-command"))
-      plan.remote.ssh_command = saved.ssh_command;
-    if (load_launch_record(session).has_remote_tgfs_option && !has_option(request, "--remote-tgfs"))
-      plan.remote.tgfs_path = saved.tgfs_path;
-  }
-  Result<ExitStatus> status = reattach_daemons(session, plan, request);
+  Result<ExitStatus> status =
+      reattach_daemons(session, apply_launch_options(session, plan, request), request);
   if (status) return status;
+  const bool has_peer = load_launch_record(session).find_peer().has_value();
   kill_front_end(session);
-  end_abandoned_front_end(get_session_tag(session));
+  std::ignore = kill_tagged_front_ends(get_session_tag(session));
   if (remove_stale_mount(session))
     std::ignore = session.save_state(SavedState::kMountPoint, saved_mount_point);
+  const std::string remedy =
+      has_peer && status.error().code == ETIMEDOUT
+          ? fmt::format("; if the other front end's host is gone, first run `tgfs remove {}`", kOtherFrontEnd)
+          : "";
   return make_error(status.error().code,
-                    "{}\nthe session in {} is kept; continue it with `tgfs up`, or end it with `tgfs down`",
-                    status.error().message, session.get_path());
+                    "{}\nthe session in {} is kept; continue it with `tgfs up`, or end it with `tgfs down`{}",
+                    status.error().message, session.get_path(), remedy);
 }
 
 // Returns the plan of the session that a crashed front end has left.
 std::optional<LaunchPlan> find_previous_plan(const SessionDirectory& session, const LaunchPlan& requested) {
-  std::optional<LaunchPlan> plan = load_launch_record(session).plan;
-  if (plan || !has_saved_roster(session)) return plan;
+  const LaunchRecord record = load_launch_record(session);
+  if (record.plan || !(has_saved_roster(session) || session.has_state(SavedState::kForwarded)))
+    return record.plan;
   // The user has started that front end with `tgfsd`.
   return requested.kind == SessionKind::kFrontEndOnly ? requested
                                                       : LaunchPlan{.kind = SessionKind::kFrontEndOnly};
@@ -256,7 +327,9 @@ std::optional<LaunchPlan> find_previous_plan(const SessionDirectory& session, co
 
 bool can_recover(const SessionDirectory& session, const LaunchPlan& plan) {
   if (!session.has_state(SavedState::kAddress) || load_launch_record(session).shutdown) return false;
-  if (plan.is_single_host()) return has_session_processes(get_launch_tag(session));
+  if (session.has_state(SavedState::kForwarded) && !plan.has_remote_front_end()) return false;
+  if (plan.is_single_host() && plan.standby_host.empty())
+    return has_session_processes(get_session_tag(session));
   if (!plan.remote.has_allocation()) return true;
   const Result<RunningJob> job = query_running_job(plan.remote.allocation, kStateQueryTimeout);
   if (!job) return query_allocation_state(plan.remote.allocation) != AllocationState::kEnded;
@@ -265,49 +338,38 @@ bool can_recover(const SessionDirectory& session, const LaunchPlan& plan) {
   return start_time.empty() || start_time == job->start_time;
 }
 
-// A script that runs `tgfs up` after a crash finds that the supervisor has done the work. Returns `refusal`
-// if it has replaced no front end, and EHOSTUNREACH if no node server is left.
-Result<ExitStatus> report_replacement(const SessionDirectory& session, const StartRequest& request,
-                                      const Error& refusal) {
-  const std::optional<LaunchPlan> plan = load_launch_record(session).plan;
-  if (!plan || !session.has_state(SavedState::kReplacement)) return tl::unexpected(refusal);
-  const Result<MessagesByName> failures = wait_for_roster(session, std::nullopt, kRecoveryStallTimeout);
-  const auto counters = AdminClient::connect(session.get_path()).and_then([](AdminClient client) {
-    return client.get_counters();
-  });
-  if (!failures || !counters) return failures ? forward_error(counters) : forward_error(failures);
-  if (plan->kind != SessionKind::kFrontEndOnly && get_health_counts(*counters, Role::kNode).up_count == 0)
-    return make_error(EHOSTUNREACH, "no node server is up");
-  if (const Status status = check_same_options(session, *plan, request); !status)
-    return forward_error(status);
-  if (!request.plan.mount_point.empty() && request.plan.mount_point != plan->mount_point)
-    return tl::unexpected(refusal);
-  session.remove_state(SavedState::kReplacement);
-  return report_session(session, *plan, "recovered", *failures);
+// Ends no daemon. A script that runs `tgfs up` after a crash finds that the supervisor has done the work.
+// Returns `refusal` if there is none.
+Result<ExitStatus> repair_running_session(const SessionDirectory& session, const StartRequest& request,
+                                          const Error& refusal) {
+  LaunchRecord record = load_launch_record(session);
+  const LaunchPlan plan = record.plan.value_or(LaunchPlan{.kind = SessionKind::kFrontEndOnly});
+  if (!needs_repair(session, request.plan.standby_host)) return tl::unexpected(refusal);
+  Status status = check_same_options(session, plan, request);
+  if (!request.plan.mount_point.empty() && request.plan.mount_point != plan.mount_point)
+    status = tl::unexpected(refusal);
+  if (status && record.is_standby_removed && !request.plan.standby_host.empty()) {
+    record.is_standby_removed = false;
+    status = save_launch_record(session, record);
+  }
+  const LaunchPlan launch_plan = apply_launch_options(session, plan, request);
+  Result<ExitStatus> result =
+      status.and_then([&] { return start_missing_front_end(session, launch_plan); })
+          .and_then([&] { return wait_for_roster(session, std::nullopt, kRecoveryStallTimeout); })
+          .and_then([&](const MessagesByName& failures) {
+            return complete_session(session, launch_plan, "recovered", failures);
+          });
+  if (result) session.remove_state(SavedState::kReplacement);
+  if (result || result.error().code != EHOSTUNREACH) return result;
+  return make_error(EBUSY, "{}\n{}", result.error().message, refusal.message);
 }
 
-Status end_previous_session(const SessionDirectory& session, const LaunchPlan& plan) {
-  const std::optional<TreeShutdown> shutdown = load_launch_record(session).shutdown;
-  if (plan.is_single_host() && !shutdown) {
-    return end_session_processes(get_launch_tag(session))
-        .and_then([&] { return hand_over_stops(session); })
-        .and_then([&] { return remove_stale_mount(session); })
-        .map([&] {
-          if (plan.kind == SessionKind::kSimulated) remove_session_record(session);
-          session.clear_state();
-        });
-  }
-  const Result<StopOutcome> outcome =
-      stop_session(session, shutdown ? shutdown->stop_policy : StopPolicy::kResumeProven);
-  if (!outcome) return forward_error(outcome);
-  if (outcome->pending_nodes.empty()) {
-    // The new session takes over the unresolved stops on its own hosts.
-    if (!outcome->unresolved_paths.empty()) print_diagnostic(explain_unresolved_stops(*outcome));
-    session.clear_state();
-    return {};
-  }
-  return make_error(EBUSY, "the previous session in {} has not ended: {}", session.get_path(),
-                    explain_pending_nodes(outcome->pending_nodes));
+// Whether a new session may replace the one whose recovery has ended with `error`.
+bool is_session_lost(const SessionDirectory& session, const LaunchPlan& plan, const Error& error) {
+  const bool has_peer = load_launch_record(session).find_peer().has_value();
+  return (error.code == EHOSTUNREACH && plan.is_single_host()) ||
+         (error.code == ENOENT && has_peer && load_key(session.find_key_file()) &&
+          !has_saved_roster(session));
 }
 
 }  // namespace
@@ -325,40 +387,49 @@ Status check_no_front_end(const SessionDirectory& session) {
   return {};
 }
 
+bool needs_repair(const SessionDirectory& session, const std::string& standby_option) {
+  const LaunchRecord record = load_launch_record(session);
+  return (record.plan && session.has_state(SavedState::kReplacement)) ||
+         (record.is_standby_removed && !standby_option.empty()) || has_missing_daemons(session);
+}
+
 Result<ExitStatus> start_session(const SessionDirectory& session, StartRequest request) {
   const auto lock = session.acquire_launch_lock(Duration::zero());
   if (!lock) return forward_error(lock);
   if (const Status vacancy = check_no_front_end(session); !vacancy) {
-    Result<ExitStatus> status = report_replacement(session, request, vacancy.error());
-    const int code = status ? 0 : status.error().code;
-    if (code != EHOSTUNREACH && code != ECONNRESET && code != ECONNREFUSED) return status;
-    kill_front_end(session);
+    Result<ExitStatus> status = repair_running_session(session, request, vacancy.error());
+    // The supervisor may have given up meanwhile.
+    if (status || !check_no_front_end(session)) return status;
   }
-  const Status is_free = check_same_release(session).and_then([&] { return remove_stale_mount(session); });
+  const Status is_free =
+      check_same_release(session)
+          .and_then([&] { return check_not_copy(session); })
+          .and_then([&] { return remove_stale_mount(session); })
+          .and_then([&] { return end_deleted_sessions(session, StopPolicy::kResumeProven); })
+          .map([](bool /*was_found*/) {});
   if (!is_free) return forward_error(is_free);
-  const std::string tag = get_session_tag(session);
-  const std::optional<LaunchPlan> previous_plan = find_previous_plan(session, request.plan);
-  if (end_abandoned_front_end(tag) && !previous_plan) {
-    std::vector<std::string> unresolved_paths;  // They pass to the new session.
-    if (const Status ended = end_session_on_host(tag, StopPolicy::kResumeProven, unresolved_paths); !ended)
-      return forward_error(ended);
-  }
   catch_interruptions();
 
-  if (previous_plan) {
+  Result<MessagesByName> standby_failures;
+  if (!request.plan.standby_directory.empty() && !request.plan.has_remote_front_end() &&
+      !find_previous_plan(session, request.plan)) {
+    standby_failures = restore_from_standby(session, request.plan);
+    if (!standby_failures) return forward_error(standby_failures);
+  }
+  if (const std::optional<LaunchPlan> previous_plan = find_previous_plan(session, request.plan)) {
     if (can_recover(session, *previous_plan)) {
       Result<ExitStatus> status = recover_session(session, *previous_plan, request);
-      if (status || status.error().code != EHOSTUNREACH || !previous_plan->is_single_host()) return status;
+      if (status || !is_session_lost(session, *previous_plan, status.error())) return status;
     }
-    const Status ended = restore_missing_key(session, request).and_then([&] {
-      return end_previous_session(session, *previous_plan);
-    });
+    const Status ended =
+        restore_missing_key(session, request).and_then([&] { return end_previous_session(session); });
     if (!ended) return forward_error(ended);
   }
 
-  Result<ExitStatus> status = start_daemons(session, request).and_then([&](const MessagesByName& failures) {
+  Result<ExitStatus> status = start_daemons(session, request).and_then([&](MessagesByName failures) {
+    failures.merge(*standby_failures);
     warm_up_daemons(session);
-    return report_session(session, request.plan, "started", failures);
+    return complete_session(session, request.plan, "started", failures);
   });
   if (!status) {
     const Result<StopOutcome> stopped = undo_launch(session);

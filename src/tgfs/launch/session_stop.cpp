@@ -1,7 +1,11 @@
 #include "tgfs/launch/session_stop.h"
 
+#include <re2/re2.h>
+
 #include <csignal>
+#include <filesystem>
 #include <set>
+#include <thread>
 
 #include "base/common/host_name.h"
 #include "base/sets/name_set.h"
@@ -27,6 +31,7 @@ namespace {
 constexpr Duration kProbeTimeout = std::chrono::seconds(2);
 constexpr Duration kReattachTimeout = std::chrono::seconds(2);
 constexpr Duration kRejoinTimeout = std::chrono::seconds(10);
+constexpr Duration kMinRetryInterval = std::chrono::seconds(1);
 constexpr Duration kShutdownTimeout = std::chrono::seconds(15);
 
 using Names = std::set<std::string>;
@@ -47,11 +52,49 @@ std::vector<DaemonIdentity> load_saved_daemons(const SessionDirectory& session) 
   return daemons;
 }
 
-// Whether another session has the tag, and so the daemons and the stop holders. `session` may be a copy of
-// it.
-bool has_lost_tag(const SessionDirectory& session) {
-  const std::string tag = load_launch_record(session).session_tag;
-  return !tag.empty() && tag != get_launch_tag(session);
+// Real daemons can join a simulation too.
+bool is_simulated_daemon(const LaunchPlan& plan, const std::string& name) {
+  static const RE2 kSimulatedName(R"((sim|relay)\d+)");
+  return plan.kind == SessionKind::kSimulated && RE2::FullMatch(name, kSimulatedName);
+}
+
+std::vector<DaemonIdentity> load_real_daemons(const SessionDirectory& session, const LaunchPlan& plan) {
+  std::vector<DaemonIdentity> daemons = load_saved_daemons(session);
+  std::erase_if(daemons,
+                [&](const DaemonIdentity& daemon) { return is_simulated_daemon(plan, daemon.name); });
+  return daemons;
+}
+
+bool is_front_end_runnable(const SessionDirectory& session) {
+  const std::optional<pid_t> pid = session.find_front_end_pid();
+  return pid && read_process_file(*pid, "stat").find(") R ") != std::string::npos;
+}
+
+Status adopt_previous_stops(const LaunchRecord& record) {
+  if (record.previous_session_id.empty()) return {};
+  return adopt_tagged_stops(record.previous_session_id, record.session_id);
+}
+
+bool has_local_stops(const SessionDirectory& session) {
+  const auto keys = process::list_stopped_processes(process::get_stop_session(get_session_tag(session)));
+  return keys && !keys->empty();
+}
+
+// Ends a session whose daemons are all on this host, and gives all its stopped processes the session's tag.
+Status end_single_host_session(const SessionDirectory& session, const LaunchRecord& record) {
+  const std::string tag = get_session_tag(session);
+  Status status = end_mounts(session).and_then([&] { return end_session_processes(tag); }).and_then([&] {
+    return adopt_previous_stops(record);
+  });
+  // A node server that was started by hand has no tag.
+  for (const DaemonIdentity& daemon : load_real_daemons(session, record.plan.value_or(LaunchPlan{}))) {
+    end_lock_holders(format_incarnation_lock_id(daemon.incarnation), {SIGKILL});
+    if (const auto previous = process::find_stop_session(daemon.incarnation); previous && status)
+      status = process::adopt_stops(*previous, {process::get_stop_session(tag)});
+  }
+  return status.and_then([&] { return remove_stale_mount(session); }).map([&] {
+    remove_session_record(session);
+  });
 }
 
 // The front end ends the tree and names what may remain. Each further step is idempotent and settles some of
@@ -59,37 +102,49 @@ bool has_lost_tag(const SessionDirectory& session) {
 class SessionShutdown {
  public:
   SessionShutdown(const SessionDirectory& session, StopPolicy stop_policy)
-      : session_(session), stop_policy_(stop_policy) {}
+      : session_(session), stop_policy_(stop_policy) {
+    record_.session_id = tag_;
+  }
 
+  // Leaves the ID in the directory.
   Result<StopOutcome> run() {
     if (const Status status = shut_down_tree(); !status) return forward_error(status);
+    std::erase_if(remnants_, [this](const auto& entry) { return is_simulated_daemon(plan_, entry.first); });
     // Without the record, as on a full disk, a further call starts again from the roster.
     if (record_.plan || has_saved_roster(session_)) save_record();
     kill_front_end(session_);
-    const Status unmounted = end_mounts(session_);
-    std::ignore = remove_stale_mount(session_);
     // Each step runs even if an earlier one has failed. A front end that was starting may have mounted since.
-    for (const Status& status :
-         {end_local_remnants(), log_in_to_hosts(), stop_remote_front_ends(session_, record_, visited_hosts_),
-          end_local_processes(), remove_stale_mount(session_), unmounted}) {
+    for (const Status& status : {end_mounts(session_), end_local_remnants(), log_in_to_hosts(),
+                                 end_local_processes(), end_mounts(session_), remove_stale_mount(session_)}) {
       if (!status) return forward_error(status);
     }
-    return send_exits().map([this] { return finish_shutdown(); });
+    return send_exits().and_then([this] { return finish_shutdown(); });
   }
 
  private:
   Status shut_down_tree() {
-    bool was_any_stopped = continue_session_processes(tag_);
-    if (launch_tag_ != tag_) was_any_stopped |= continue_session_processes(launch_tag_);
-    const Status status = request_shutdown(was_any_stopped && plan_.kind != SessionKind::kSimulated);
+    const bool was_any_stopped = continue_session_processes(tag_);
+    const bool should_wait = was_any_stopped && plan_.kind != SessionKind::kSimulated;
+    Status status = request_shutdown(should_wait);
+    if (!status && status.error().code == ETIMEDOUT && is_front_end_runnable(session_))
+      status = request_shutdown(should_wait, kShutdownTimeout);
     if (!status) {
-      if (Status is_local = check_front_end_is_local(session_); !is_local) return is_local;
+      if (Status is_own =
+              check_front_end_is_local(session_).and_then([this] { return check_not_copy(session_); });
+          !is_own)
+        return is_own;
       // Only a front end can find the unknown nodes.
       const auto unknown = remnants_.find(kUnknownNodes);
       is_continuation_ = record_.shutdown && (unknown == remnants_.end() || unknown->second.is_removed);
       if (is_continuation_) return {};
       remnants_.erase(kUnknownNodes);
-      shut_down_without_front_end();
+      if (Status ended = shut_down_without_front_end(); !ended) return ended;
+    }
+    // The lost record may have had removed nodes and other front ends.
+    if (record_.is_damaged) {
+      print_diagnostic(fmt::format("the launch record {} is damaged or missing",
+                                   session_.get_state_path(SavedState::kLaunchRecord)));
+      remnants_.try_emplace(kUnknownNodes, Remnant{.is_unconfirmed = true, .is_removed = true});
     }
     // A host that never joined is probably dead, and would cost a timeout. But a saved roster can be
     // incomplete, and an unfinished launch leaves daemons that have yet to join.
@@ -107,22 +162,30 @@ class SessionShutdown {
     if (!client) return forward_error(client);
     auto daemons = client->get_topology(probe_timeout);
     if (!daemons) return forward_error(daemons);
-    const Names started_hosts(record_.started_hosts.begin(), record_.started_hosts.end());
+    Names absent_hosts(record_.started_hosts.begin(), record_.started_hosts.end());
     for (const DaemonStatus& status : *daemons) {
-      // The roster is an older copy.
-      if (!has_joined(status) && started_hosts.contains(status.identity.name))
-        remnants_[status.identity.name].is_unconfirmed = true;
+      // The roster is an older copy, or has replaced a lost one.
+      const std::string& name = status.identity.name;
+      if ((absent_hosts.erase(name) > 0 || name == kUnknownNodes) && !has_joined(status))
+        remnants_[name].is_unconfirmed = true;
     }
+    // `tgfs remove` has run on the other front end's host.
+    for (const std::string& host : absent_hosts)
+      remnants_[host].is_unconfirmed = remnants_[host].is_removed = true;
+    const std::string serving_address = daemons->front().identity.address;
     std::erase_if(*daemons, std::not_fn(has_joined));
     if (should_wait)
       std::ignore = wait_until_up(*client, daemons->size(), {.stall_timeout = kReattachTimeout});
 
+    const bool had_standby =
+        record_.find_peer() && client->get_counters(probe_timeout).map(has_standby) == true;
     const Result<ShutdownReport> report = client->shut_down(stop_policy_, kShutdownTimeout);
     if (!report) return forward_error(report);
     const Result<NameSet> unconfirmed = NameSet::parse(report->unconfirmed_nodes);
     const Result<NameSet> unresolved = NameSet::parse(report->unresolved_nodes);
     unresolved_paths_ = report->unresolved_paths;
-    if (plan_.kind == SessionKind::kSimulated) return {};
+    confirmed_address_ = serving_address;
+    was_standby_dismissed_ = had_standby;
     // A node server that has confirmed exits by itself, so a login only waits for that.
     const bool is_login_cheap = plan_.has_launcher() && plan_.remote.launcher_command.empty();
     for (const DaemonStatus& status : *daemons) {
@@ -141,39 +204,45 @@ class SessionShutdown {
     return {};
   }
 
-  void shut_down_without_front_end() {
+  Status shut_down_without_front_end() {
     kill_front_end(session_);
-    if (!record_.plan && end_abandoned_front_end(tag_)) {
-      remnants_[kUnknownNodes] = {.is_unconfirmed = true, .is_removed = true};
-      return;
-    }
+    const Result<bool> was_deleted = record_.plan ? false : end_deleted_sessions(session_, stop_policy_);
+    if (!was_deleted) return forward_error(was_deleted);
+    if (*was_deleted) remnants_[kUnknownNodes] = {.is_unconfirmed = true, .is_removed = true};
+    if (!*was_deleted) shut_down_saved_daemons();
+    return {};
+  }
+
+  void shut_down_saved_daemons() {
     const Status status = shut_down_with_new_front_end();
     if (status || stop_policy_ == StopPolicy::kKeepHolders) return;
     print_diagnostic("cannot end the session through a front end: " + status.error().message);
-    if (plan_.kind != SessionKind::kFrontEndOnly) {
+    if (plan_.has_launcher()) {
       for (const std::string& host : plan_.hosts) remnants_[host].is_unconfirmed = true;
       return;
     }
     // As on a full disk, the daemons of the saved roster get their exits directly. Only a front end can tell
     // whether that roster is complete.
-    remnants_[kUnknownNodes].is_unconfirmed = true;
+    if (plan_.kind == SessionKind::kFrontEndOnly) remnants_[kUnknownNodes].is_unconfirmed = true;
     if (!key_) return;
-    for (const DaemonIdentity& daemon : load_saved_daemons(session_))
+    for (const DaemonIdentity& daemon : load_real_daemons(session_, plan_))
       remnants_[daemon.name].daemons = {daemon};
   }
 
   // Only a front end can reach the daemons on other hosts, and make node servers resume their processes.
   Status shut_down_with_new_front_end() {
     if (Status removed = remove_stale_mount(session_); !removed) return removed;
-    if (plan_.kind == SessionKind::kSimulated) return {};
+    if (plan_.kind == SessionKind::kSimulated && load_real_daemons(session_, plan_).empty()) return {};
+    if (!record_.plan && session_.has_state(SavedState::kForwarded))
+      return make_error(ENOENT, "its host is unknown; run `tgfs down --session DIR` there");
     const bool is_roster_lost = !has_roster(session_, plan_);
     if (is_roster_lost && !has_saved_address()) return {};
     if (is_roster_lost && plan_.has_launcher()) return make_error(ENOENT, "its roster is lost");
     if (is_roster_lost && plan_.hosts.empty() && !session_.has_state(SavedState::kRoster)) return {};
     LaunchPlan plan = plan_;
     plan.mount_point.clear();
-    // If the standby has taken over, the supervisor forwards this command to it.
-    plan.should_restart = !plan.standby_host.empty();
+    // If a standby has taken over, the supervisor forwards this command to it.
+    plan.should_restart = true;
     if (const auto address = restart_front_end(session_, plan); !address) return forward_error(address);
     if (is_roster_lost) {
       // Only the daemons that join again are known.
@@ -208,18 +277,15 @@ class SessionShutdown {
   // Also finds the daemons that have no readable tag, such as those that the user has started with `tgfsd`.
   Status end_local_remnants() {
     Status status;
-    if (plan_.kind == SessionKind::kSimulated) return status;
-    const std::string address = session_.load_state(SavedState::kAddress).value_or("");
     const std::string host = get_host_name();
-    const bool is_tag_lost = has_lost_tag(session_);
     for (const DaemonIdentity& daemon : list_remaining_daemons()) {
       if (daemon.host != host) continue;
       const std::string lock_id = format_incarnation_lock_id(daemon.incarnation);
       if (daemon.role == Role::kNode) {
         end_lock_holders(lock_id, {SIGKILL});
         const uint64_t stop_session =
-            process::find_stop_session(is_tag_lost ? 0 : daemon.incarnation)
-                .value_or(process::get_stop_session(format_server_id(address, daemon.name)));
+            process::find_stop_session(daemon.incarnation)
+                .value_or(process::get_stop_session(format_server_id(fingerprint_, daemon.name)));
         std::vector<std::string> paths;
         if (Status ended = end_remaining_stops(stop_session, stop_policy_, paths); !ended) status = ended;
         set_unresolved_paths(daemon.name, paths);
@@ -254,7 +320,7 @@ class SessionShutdown {
     const bool has_own_allocation = plan_.kind == SessionKind::kSrun && !plan_.remote.has_allocation();
     // The agents of an unfinished launch could start a daemon after the login.
     if (plan_.kind == SessionKind::kSrun && (has_own_allocation || !record_.launch_timeout))
-      std::ignore = end_session_processes(launch_tag_);
+      std::ignore = end_session_processes(tag_);
     return (has_own_allocation ? clean_hosts_in_new_allocation(hosts) : clean_hosts_of_job(hosts))
         .map([this] {
           for (auto& [name, remnant] : remnants_) remnant.needs_login = false;
@@ -295,8 +361,8 @@ class SessionShutdown {
 
   Status clean_hosts(const HostList& hosts) {
     if (hosts.empty()) return {};
-    visited_hosts_.insert(hosts.begin(), hosts.end());
-    return stop_remote_daemons(session_, plan_, hosts, stop_policy_, has_unconfirmed_host(hosts))
+    const Duration timeout = has_unconfirmed_host(hosts) ? login_timeout_ : kStopTimeout;
+    return stop_remote_daemons(session_, record_, fingerprint_, hosts, stop_policy_, timeout)
         .map([&](RemoteStop outcome) {
           for (const std::string& host : hosts) {
             if (const auto error = outcome.errors.find(host); error == outcome.errors.end()) {
@@ -312,14 +378,13 @@ class SessionShutdown {
   Status end_local_processes() {
     // Suspended daemons can survive their step, and Slurm then never continues them. srun exits after them.
     if (plan_.kind == SessionKind::kSrun && allocation_ == AllocationState::kSuspended) return {};
-    Status status =
-        launch_tag_ == tag_ ? Status() : end_session_on_host(launch_tag_, stop_policy_, unresolved_paths_);
-    return end_session_on_host(tag_, stop_policy_, unresolved_paths_).and_then([&] { return status; });
+    const Status adopted = adopt_previous_stops(record_);
+    return end_session_on_host(tag_, stop_policy_, unresolved_paths_).and_then([&] { return adopted; });
   }
 
   Status send_exits() {
     // This host is outside the network of a remote front end's daemons.
-    const bool is_possible = plan_.kind != SessionKind::kSimulated && !plan_.has_remote_front_end() && key_;
+    const bool is_possible = !plan_.has_remote_front_end() && key_;
     const auto unreached =
         is_possible ? deliver_exits(list_remaining_daemons(), *key_, stop_policy_, plan_.orphan_timeout)
                     : std::vector<DaemonIdentity>();
@@ -340,8 +405,62 @@ class SessionShutdown {
     });
   }
 
-  StopOutcome finish_shutdown() {
-    if (plan_.kind == SessionKind::kSimulated) remnants_.clear();
+  // Whether the processes of the host have ended with their job or pod.
+  bool is_released(const std::string& host) const {
+    return released_hosts_.contains(host) || (allocation_ == AllocationState::kEnded &&
+                                              plan_.remote.allocation.scheduler == Scheduler::kKubernetes);
+  }
+
+  // Returns the front ends that may remain. With `has_work`, a `down` on their hosts can continue this one.
+  Result<std::vector<RemoteFrontEnd>> stop_front_ends(bool has_work) {
+    std::vector<RemoteFrontEnd> unreached;
+    for (const RemoteFrontEnd& front_end : record_.front_ends) {
+      // One that has confirmed the shutdown, or has exited at its dismissal, clears its directory itself.
+      const bool needs_evidence =
+          !front_end.address.empty() && front_end.address != confirmed_address_ &&
+          !(was_standby_dismissed_ && wait_until_port_closes(front_end.address, kProbeTimeout));
+      const bool is_slow =
+          needs_evidence && !login_errors_.contains(front_end.host) && !record_.is_standby_removed;
+      const Status status = stop_remote_front_end(session_, record_, front_end, has_work,
+                                                  is_slow ? login_timeout_ : kStopTimeout);
+      if (!status && status.error().code != EHOSTUNREACH) return forward_error(status);
+      if (status || !needs_evidence || is_released(front_end.host)) continue;
+      print_diagnostic(
+          fmt::format("the front end on {} may remain: {}", front_end.host, status.error().message));
+      unreached.push_back(front_end);
+    }
+    return unreached;
+  }
+
+  // For the hosts that no exit message can reach or clear.
+  Status retry_logins(HostList hosts, std::vector<RemoteFrontEnd> front_ends) {
+    std::vector<std::string> names = hosts;
+    std::ranges::transform(front_ends, std::back_inserter(names), &RemoteFrontEnd::host);
+    if (names.empty() || stop_policy_ == StopPolicy::kKeepHolders) return {};
+    return start_background_retry(names, plan_.orphan_timeout, [&] {
+      const TimePoint start_time = Clock::now();
+      for (Duration elapsed{}; elapsed < plan_.orphan_timeout; elapsed = Clock::now() - start_time) {
+        const Duration timeout = std::clamp(elapsed / 2, kStopTimeout, login_timeout_);
+        if (const auto outcome =
+                stop_remote_daemons(session_, record_, fingerprint_, hosts, stop_policy_, timeout))
+          std::erase_if(hosts, [&](const std::string& host) { return !outcome->errors.contains(host); });
+        std::erase_if(front_ends, [&](const RemoteFrontEnd& front_end) {
+          return stop_remote_front_end(session_, record_, front_end, /*should_keep_record=*/false, timeout)
+              .has_value();
+        });
+        if (hosts.empty() && front_ends.empty()) return;
+        std::this_thread::sleep_for(kMinRetryInterval + elapsed / 8);
+      }
+    });
+  }
+
+  Result<StopOutcome> finish_shutdown() {
+    HostList retried_hosts;
+    for (const auto& [host, message] : login_errors_) {
+      if (plan_.has_remote_front_end() && !released_hosts_.contains(host) &&
+          allocation_ != AllocationState::kEnded)
+        retried_hosts.push_back(host);
+    }
     const HostList pending_nodes = select_pending_nodes();
     const auto is_pending = [&](const std::string& name) {
       return std::ranges::binary_search(pending_nodes, name);
@@ -373,23 +492,33 @@ class SessionShutdown {
       return !entry.second.is_unconfirmed && !entry.second.is_unresolved && entry.second.daemons.empty();
     });
     if (pending_nodes.empty()) remove_session_record(session_);
-    has_work ? save_record() : session_.clear_state();
-    return outcome;
+    const Result<std::vector<RemoteFrontEnd>> front_ends = stop_front_ends(has_work);
+    if (!front_ends) return forward_error(front_ends);
+    HostList front_end_hosts;
+    std::ranges::transform(*front_ends, std::back_inserter(front_end_hosts), &RemoteFrontEnd::host);
+    outcome.unreached_front_ends = fold_names(front_end_hosts);
+    has_work |= !front_ends->empty() && !record_.is_standby_removed;
+    has_work ? save_record() : session_.clear_state_except_id();
+    return retry_logins(retried_hosts, *front_ends).map([&] { return outcome; });
   }
 
   const SessionDirectory& session_;
   const StopPolicy stop_policy_;
   const std::string tag_ = get_session_tag(session_);
-  const std::string launch_tag_ = get_launch_tag(session_);
   const Result<SessionKey> key_ = load_key(session_.find_key_file());
+  const std::string fingerprint_ =
+      key_ ? compute_session_fingerprint(*key_, session_.load_state(SavedState::kAddress).value_or("")) : "";
   LaunchRecord record_ = load_launch_record(session_);
   RemnantTable& remnants_ = record_.remnants;
   const LaunchPlan plan_ = record_.plan.value_or(LaunchPlan{.kind = SessionKind::kFrontEndOnly});
+  const Duration login_timeout_ =
+      std::max(kDefaultLaunchTimeout, record_.launch_timeout.value_or(Duration{}));
   // The observations of this call.
+  std::string confirmed_address_;  // Of the front end that has shut down the tree.
+  bool was_standby_dismissed_ = false;
   bool is_continuation_ = false;  // An earlier call has shut down the tree.
   Names cleaned_hosts_;           // An agent has ended their daemons, and resumed what those left stopped.
   Names released_hosts_;          // No longer in the job, whose processes there have ended.
-  Names visited_hosts_;
   Names unreached_daemons_;
   MessagesByName login_errors_;
   AllocationState allocation_ = AllocationState::kActive;
@@ -399,32 +528,65 @@ class SessionShutdown {
 }  // namespace
 
 Result<StopOutcome> stop_session(const SessionDirectory& session, StopPolicy stop_policy) {
-  return check_same_release(session).and_then([&] { return SessionShutdown(session, stop_policy).run(); });
-}
-
-Result<StopOutcome> undo_launch(const SessionDirectory& session) {
-  Result<StopOutcome> outcome = SessionShutdown(session, StopPolicy::kKeepHolders).run();
-  const auto keys = process::list_stopped_processes(process::get_stop_session(get_session_tag(session)));
-  if (keys && !keys->empty()) {
-    print_diagnostic(fmt::format(
-        "{} processes that the previous session stopped stay stopped until `tgfs down`", keys->size()));
-  }
+  Result<StopOutcome> outcome =
+      check_same_release(session).and_then([&] { return SessionShutdown(session, stop_policy).run(); });
+  if (outcome && !session.has_state(SavedState::kLaunchRecord) && !has_local_stops(session))
+    session.clear_state();
   return outcome;
 }
 
-Status hand_over_stops(const SessionDirectory& session) {
-  const StopHolder successor{process::get_stop_session(get_session_tag(session))};
-  // A node server that was started by hand has no tag.
-  if (load_launch_record(session).plan.value_or(LaunchPlan{}).kind == SessionKind::kLocal &&
-      !has_lost_tag(session)) {
-    for (const DaemonIdentity& daemon : load_saved_daemons(session)) {
-      end_lock_holders(format_incarnation_lock_id(daemon.incarnation), {SIGKILL});
-      const auto previous = process::find_stop_session(daemon.incarnation);
-      if (Status adopted = previous ? process::adopt_stops(*previous, successor) : Status(); !adopted)
-        return adopted;
-    }
+Result<StopOutcome> undo_launch(const SessionDirectory& session) {
+  Result<StopOutcome> outcome = stop_session(session, StopPolicy::kKeepHolders);
+  if (has_local_stops(session))
+    print_diagnostic("the processes that the previous session stopped stay stopped until `tgfs down`");
+  return outcome;
+}
+
+Status end_previous_session(const SessionDirectory& session) {
+  const LaunchRecord record = load_launch_record(session);
+  const auto is_local = [host = get_host_name()](const DaemonIdentity& daemon) {
+    return daemon.host == host;
+  };
+  if (record.plan && record.plan->is_single_host() && !record.shutdown && record.front_ends.empty() &&
+      std::ranges::all_of(load_real_daemons(session, *record.plan), is_local))
+    return end_single_host_session(session, record).map([&] { session.clear_state_except_id(); });
+  const Result<StopOutcome> outcome =
+      SessionShutdown(session, record.shutdown ? record.shutdown->stop_policy : StopPolicy::kResumeProven)
+          .run();
+  if (!outcome) return forward_error(outcome);
+  if (!outcome->pending_nodes.empty()) {
+    return make_error(EBUSY, "the previous session in {} has not ended: {}", session.get_path(),
+                      explain_pending_nodes(outcome->pending_nodes));
   }
-  return process::adopt_stops(process::get_stop_session(get_launch_tag(session)), successor);
+  if (!outcome->unresolved_paths.empty()) print_diagnostic(explain_unresolved_stops(*outcome));
+  session.clear_state_except_id();
+  return {};
+}
+
+Status check_not_copy(const SessionDirectory& session) {
+  const std::string tag = get_session_tag(session);
+  const std::vector<RemoteFrontEnd> front_ends = load_launch_record(session).front_ends;
+  for (const std::string& path : list_front_end_directories(tag)) {
+    if (std::error_code error; std::filesystem::equivalent(path, session.get_path(), error) ||
+                               std::ranges::count(front_ends, path, &RemoteFrontEnd::directory) > 0)
+      continue;
+    const Result<SessionDirectory> original = SessionDirectory::open(path);
+    if (original && get_session_tag(*original) == tag)
+      return make_error(EBUSY, "{} is a copy of {}, whose session is running", session.get_path(), path);
+  }
+  return {};
+}
+
+Result<bool> end_deleted_sessions(const SessionDirectory& session, StopPolicy stop_policy) {
+  const std::set<std::string> tags = end_abandoned_front_ends(session);
+  for (const std::string& tag : tags) {
+    // The session of a directory that still has its record goes on.
+    if (tag == load_launch_record(session).session_id) continue;
+    std::vector<std::string> unresolved_paths;
+    if (const Status ended = end_session_on_host(tag, stop_policy, unresolved_paths); !ended)
+      return forward_error(ended);
+  }
+  return !tags.empty();
 }
 
 std::string explain_unresolved_stops(const StopOutcome& outcome) {

@@ -13,6 +13,8 @@ struct StopOutcome {
   std::string unconfirmed_nodes;  // Real nodes where processes that the session stopped may still be stopped.
   std::string pending_nodes;      // Those of them that were not reached, for which the session's state stays.
   std::string unreached_daemons;
+  std::string
+      unreached_front_ends;  // Their hosts. The state stays for them too, but a new session may replace it.
   std::string unresolved_paths;  // As in ShutdownReport.
   std::string unresolved_nodes;
 };
@@ -21,12 +23,20 @@ struct StopOutcome {
 // a further call then continues the work. The caller holds the launch lock.
 Result<StopOutcome> stop_session(const SessionDirectory& session, StopPolicy stop_policy);
 
-// The same for a session that the caller has just started. The processes that an earlier session has stopped
-// stay stopped.
+// The same for a session that the caller has just started. The processes that it has taken over stay stopped,
+// and the directory then keeps the ID by which `down` finds them.
 Result<StopOutcome> undo_launch(const SessionDirectory& session);
 
-// Passes the holders of this host's stopped processes to the next session of the directory.
-Status hand_over_stops(const SessionDirectory& session);
+// The same for a session that a new one replaces, which takes over the stopped processes that remain. The
+// directory keeps the ID. Returns EBUSY if a node is pending.
+Status end_previous_session(const SessionDirectory& session);
+
+// Returns EBUSY if `session` is a copy of a directory whose front end runs on this host.
+Status check_not_copy(const SessionDirectory& session);
+
+// Ends what remains on this host of sessions whose directory at this path was deleted or emptied. Returns
+// whether there were any.
+Result<bool> end_deleted_sessions(const SessionDirectory& session, StopPolicy stop_policy);
 
 // Names the commands that end a session which has `pending_nodes`.
 std::string explain_pending_nodes(const std::string& pending_nodes);

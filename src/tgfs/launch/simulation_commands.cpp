@@ -138,6 +138,7 @@ Result<ExitStatus> run_simulation_join(const CommandContext& context, const Join
     return make_error(EINVAL, "SET must name only node servers, got {}", daemons->front().name);
   const Result<SessionDirectory> session = SessionDirectory::create(context.session_directory);
   if (!session) return forward_error(session);
+  if (const Status marked = session->mark_as_used(); !marked) return forward_error(marked);
 
   options.join_address = join_options.join_address;
   options.key_file = std::filesystem::absolute(join_options.key_file);

@@ -3,12 +3,13 @@
 
 #include "base/common/text.h"
 #include "base/common/text_table.h"
+#include "provider/process/polling.h"
 #include "runtime/session/host_logs.h"
 #include "runtime/session/session_directory.h"
 #include "tgfs/command/options.h"
 #include "tgfs/launch/commands.h"
 #include "tgfs/launch/health.h"
-#include "tgfs/launch/launch_record.h"
+#include "tgfs/launch/session_repair.h"
 
 namespace tgfs {
 namespace {
@@ -66,6 +67,9 @@ struct SessionStatus {
   std::vector<std::pair<std::string, std::string>> properties;
   Topology unhealthy_daemons;
   Counters counters;
+  std::vector<MissingDaemon> missing_daemons;
+
+  bool is_healthy() const { return unhealthy_daemons.empty() && missing_daemons.empty(); }
 };
 
 Result<SessionStatus> query_status(const CommandContext& context, Duration wait_timeout) {
@@ -73,15 +77,21 @@ Result<SessionStatus> query_status(const CommandContext& context, Duration wait_
   if (!client) return forward_error(client);
   const Result<SessionDirectory> session = SessionDirectory::open(context.session_directory);
   if (!session && session.error().code != EREMOTE) return forward_error(session);
+  const TimePoint deadline = Clock::now() + wait_timeout;
+  if (session && wait_timeout > Duration::zero())
+    process::wait_until(wait_timeout, [&] { return !has_missing_daemons(*session); });
   Result<Topology> topology =
-      wait_until_up(*client, std::nullopt, {.deadline = Clock::now() + wait_timeout})
-          .and_then([&](bool is_complete) { return is_complete ? Topology() : client->get_topology(); });
+      wait_until_up(*client, std::nullopt, {.deadline = deadline}).and_then([&](bool is_complete) {
+        return is_complete ? Topology() : client->get_topology();
+      });
   if (!topology) return forward_error(topology);
   const Result<Counters> counters = client->get_counters();
   if (!counters) return forward_error(counters);
 
   std::erase_if(*topology, [](const DaemonStatus& daemon) { return daemon.health == Health::kUp; });
-  const char* const health = topology->empty() ? "healthy" : "degraded";
+  const auto missing_daemons =
+      session ? find_missing_daemons(*session, *counters) : std::vector<MissingDaemon>();
+  const char* const health = topology->empty() && missing_daemons.empty() ? "healthy" : "degraded";
   if (!session) {
     return SessionStatus{{{"status", health}, {"session", resolve_session_path(context.session_directory)}},
                          *topology,
@@ -104,7 +114,8 @@ Result<SessionStatus> query_status(const CommandContext& context, Duration wait_
                         {"logs_in_namespace", "log, nodes/NODE/system/log, nodes/NODE/logs/"},
                         {"mount", session->load_state(SavedState::kMountPoint).value_or("")}},
                        *topology,
-                       *counters};
+                       *counters,
+                       missing_daemons};
 }
 
 std::string format_status_text(const SessionStatus& status) {
@@ -112,10 +123,9 @@ std::string format_status_text(const SessionStatus& status) {
   for (const auto& [name, value] : status.properties) {
     if (!value.empty()) text += fmt::format("{}: {}\n", name, escape_control_characters(value));
   }
-  if (!status.unhealthy_daemons.empty()) {
-    text += fmt::format("unhealthy_daemons:{}\n",
-                        format_messages(describe_unhealthy_daemons(status.unhealthy_daemons)));
-  }
+  MessagesByName messages = describe_unhealthy_daemons(status.unhealthy_daemons);
+  for (const MissingDaemon& daemon : status.missing_daemons) messages[daemon.name] = "down: " + daemon.reason;
+  if (!messages.empty()) text += fmt::format("unhealthy_daemons:{}\n", format_messages(messages));
   text += "counters:\n";
   for (const auto& [name, value] : status.counters) text += fmt::format("  {}: {}\n", name, value);
   return text;
@@ -125,6 +135,12 @@ std::string format_status_json(const SessionStatus& status) {
   Json document;
   for (const auto& [name, value] : status.properties) document[name] = value;
   document["unhealthy_daemons"] = describe_daemons(status.unhealthy_daemons);
+  for (const MissingDaemon& daemon : status.missing_daemons) {
+    Json row = describe_daemons(
+        {{.identity = {.name = daemon.name, .host = daemon.host}, .reason = daemon.reason}})[0];
+    row["role"] = daemon.role;
+    document["unhealthy_daemons"].push_back(row);
+  }
   for (const auto& [name, value] : status.counters) document["counters"][name] = value;
   return format_json(document);
 }
@@ -133,7 +149,7 @@ Result<ExitStatus> run_status(const CommandContext& context, const StatusOptions
   const Result<SessionStatus> status = query_status(context, options.wait_timeout);
   if (!status) return forward_error(status);
   return write_output(options.format == "json" ? format_status_json(*status) : format_status_text(*status))
-      .map([&] { return get_exit_status(status->unhealthy_daemons.empty()); });
+      .map([&] { return get_exit_status(status->is_healthy()); });
 }
 
 }  // namespace

@@ -97,7 +97,7 @@ Result<ExitStatus> run_up(const CommandContext& context, const UpOptions& option
   // This comes first, because the check of `--mount` would block on the mount of a paused front end.
   if (const auto existing_session = SessionDirectory::open(context.session_directory)) {
     const Status status = check_no_front_end(*existing_session);
-    if (!status && !existing_session->has_state(SavedState::kReplacement)) return forward_error(status);
+    if (!status && !needs_repair(*existing_session, options.standby)) return forward_error(status);
   }
   const Result<StartRequest> request = resolve_up_options(context, options);
   if (!request) return forward_error(request);

@@ -1,6 +1,7 @@
 #!/bin/bash
 # A local session's node server has stopped a rank, and is restarted with `tgfsd`. All daemons crash, and the session directory
-# is deleted. `up` and `down` resume the rank. With trigger=0 the node server is not restarted.
+# is deleted. A new session at that path is another session, so its `down` leaves the rank stopped, but its
+# `resume` ends the stop for good. With trigger=0 the node server is not restarted.
 . "$CASE_COMMON"
 export TGFS_NO_RESTART=1
 trigger=1
@@ -20,5 +21,9 @@ kill -KILL "$front_end_pid"
 wait_until test ! -e "/proc/$front_end_pid"
 rm -r session
 start_session
+run_tgfs down
+expect_equal "state after the new session's down" T "$(get_states "${rank_pids[0]}")"
+start_session
+for command in resume stop; do tgfs write jobs/job/@all/ctl "$command"; done
 run_tgfs down
 poll_until 2 has_states S "${rank_pids[0]}" || fail_case "the rank is still stopped after a down with status $exit_status"

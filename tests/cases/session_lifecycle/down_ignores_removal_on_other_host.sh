@@ -3,7 +3,6 @@
 # on the primary's host must resume the rank, or name the node with status 3 ("removed ones included").
 # user: root
 # packages: fuse3 openssh-client openssh-server procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/ssh_hosts.sh"
 trigger=1
@@ -19,4 +18,4 @@ wait_until on_host head 'tgfs status | grep -q "nodes_down: 1"'
 if ((trigger)); then on_host spare tgfs remove n1; else on_host head tgfs remove n1; fi
 run_on_host head tgfs down
 [[ $(get_remote_state n1 0) == S ]] || { ((exit_status == 3)) && has_output n1; } ||
-  check_known_issue fail_case "rank 0 is still stopped after down exited with status $exit_status and the output '$output'"
+  fail_case "rank 0 is still stopped after down exited with status $exit_status and the output '$output'"

@@ -3,7 +3,6 @@
 # All daemons of a hand-started session are killed, and its directory stays. A new session has another directory and
 # key, the same fixed port, and stops a rank. `tgfs down` in the old directory must leave the new session and its stop
 # alone.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 # Usage: start_manual_session DIRECTORY PORT
@@ -20,4 +19,4 @@ start_manual_session "$TGFS_SESSION" $((trigger ? 7000 : 7001))
 tgfs write jobs/job/@all/ctl stop
 run_tgfs down --session old
 run_tgfs read jobs/job/@all:filter=count/status
-check_known_issue expect_equal "state of the stopped rank, and first word of <$output>" 'T complete:' "$(get_states "${rank_pids[0]}") ${output%% *}"
+expect_equal "state of the stopped rank, and first word of <$output>" 'T complete:' "$(get_states "${rank_pids[0]}") ${output%% *}"

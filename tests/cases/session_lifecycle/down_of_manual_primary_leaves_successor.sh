@@ -2,7 +2,6 @@
 # A front end and its standby were started with `tgfsd`. The front end and its supervisor are killed, and the standby
 # takes over. `tgfs down` in the first directory must end the whole session, as it does for a pair of `tgfs up`.
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 (umask 077; python3 -c 'import os; print(os.urandom(32).hex())' > key)
@@ -18,4 +17,4 @@ fi
 run_tgfs down --session primary
 run_tgfs down --session primary
 has_no_daemon() { ! pgrep -x tgfsd > /dev/null; }
-poll_until 10 has_no_daemon || check_known_issue fail_case "two calls of down have left: $(pgrep -ax tgfsd)"
+poll_until 10 has_no_daemon || fail_case "two calls of down have left: $(pgrep -ax tgfsd)"

@@ -3,7 +3,6 @@
 # touch a later session at the original path, which has another key: its rank stays stopped.
 # user: root
 # packages: fuse3 openssh-client openssh-server procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/ssh_hosts.sh"
 trigger=1
@@ -15,4 +14,4 @@ on_host head "tgfs up --hosts n1 --front-end-host $front_end_host && cp -a $TGFS
 on_host head "tgfs up --hosts n1 --front-end-host $front_end_host && tgfs write jobs/job/@all/ctl stop"
 run_on_host head tgfs down --session "$LOCAL/backup"
 run_on_host head tgfs read jobs/job/@all:filter=count/status
-check_known_issue expect_equal "state of the stopped rank, and first word of <$output>" 'T complete:' "$(get_remote_state n1 0) ${output%% *}"
+expect_equal "state of the stopped rank, and first word of <$output>" 'T complete:' "$(get_remote_state n1 0) ${output%% *}"

@@ -3,7 +3,6 @@
 # what it could not confirm and exits with status 3. A real node server has joined a simulated session, whose front end
 # then crashes. `down` exits with 0 and prints nothing, but that node server keeps running, and its ranks stay stopped.
 # A front end that refuses connections has the same effect. With trigger=0 the front end does not crash.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 compile_c program <<< 'int main(void) { for (;;) pause(); }'
@@ -16,4 +15,4 @@ sleep 1
 run_tgfs down
 if ((exit_status != 0)); then exit 0; fi
 poll_until 15 has_states SSSS "${rank_pids[@]}" ||
-  check_known_issue fail_case "15 s after down has exited with 0, the ranks have the states $(get_states "${rank_pids[@]}")"
+  fail_case "15 s after down has exited with 0, the ranks have the states $(get_states "${rank_pids[@]}")"

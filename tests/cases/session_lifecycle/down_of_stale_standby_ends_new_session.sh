@@ -4,7 +4,6 @@
 # the new session's node servers nor resume its ranks.
 # user: root
 # packages: fuse3 openssh-client openssh-server procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/ssh_hosts.sh"
 trigger=1
@@ -19,4 +18,4 @@ on_host head tgfs up --hosts n1
 on_host head tgfs write jobs/job/@all/ctl stop
 run_on_host spare tgfs down
 run_on_host head tgfs read jobs/job/@all:filter=count/status
-check_known_issue expect_equal "state of the stopped rank, and first word of <$output>" 'T complete:' "$(get_remote_state n1 0) ${output%% *}"
+expect_equal "state of the stopped rank, and first word of <$output>" 'T complete:' "$(get_remote_state n1 0) ${output%% *}"

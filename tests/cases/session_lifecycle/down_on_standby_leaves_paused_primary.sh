@@ -3,7 +3,6 @@
 # cannot reach with status 3, or that front end and its mount must end once the host is reachable.
 # user: root
 # packages: fuse3 openssh-client openssh-server procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/ssh_hosts.sh"
 trigger=1
@@ -17,7 +16,7 @@ if ((trigger)); then
   wait_until on_host spare 'tgfs status | grep -q "takeovers: 1"'
 fi
 run_on_host spare tgfs down
-((exit_status != 3)) || { check_known_issue expect_output 'head|10\.9\.0\.2'; exit 0; }
+((exit_status != 3)) || { expect_output 'head|10\.9\.0\.2'; exit 0; }
 ip link set vhead up
 has_no_daemon() { on_host head '! pgrep -x tgfsd' &> /dev/null; }
-poll_until 30 has_no_daemon || check_known_issue fail_case "down exited with $exit_status and '$output', and 30 s later: $(on_host head tgfs status 2>&1)"
+poll_until 30 has_no_daemon || fail_case "down exited with $exit_status and '$output', and 30 s later: $(on_host head tgfs status 2>&1)"

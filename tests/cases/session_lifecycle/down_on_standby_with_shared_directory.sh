@@ -4,7 +4,6 @@
 # at the latest in a further call.
 # user: root
 # packages: fuse3 openssh-client openssh-server procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/ssh_hosts.sh"
 trigger=1
@@ -20,4 +19,4 @@ on_host n1 'kill -KILL $(pgrep -f "^[^ ]*tgfsd --role=node")'
 wait_until on_host spare 'tgfs status | grep -q "nodes_down: 1"'
 run_on_host spare tgfs down
 run_on_host spare tgfs down
-check_known_issue expect_equal "state of rank 0 after a second down with status $exit_status" S "$(get_remote_state n1 0)"
+expect_equal "state of rank 0 after a second down with status $exit_status" S "$(get_remote_state n1 0)"

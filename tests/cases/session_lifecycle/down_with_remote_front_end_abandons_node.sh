@@ -4,7 +4,6 @@
 # timeout: 120
 # user: root
 # packages: fuse3 openssh-client openssh-server procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/ssh_hosts.sh"
 trigger=1
@@ -20,4 +19,4 @@ sleep 12
 run_on_host head tgfs down
 ip link set vn2 up
 has_no_daemon() { on_host n2 '! pgrep -x tgfsd' &> /dev/null; }
-poll_until 20 has_no_daemon || check_known_issue fail_case "20 s after the partition, n2 has a node server, and its rank has state $(get_remote_state n2 1)"
+poll_until 20 has_no_daemon || fail_case "20 s after the partition, n2 has a node server, and its rank has state $(get_remote_state n2 1)"

@@ -4,7 +4,6 @@
 # status other than 0.
 # user: root
 # packages: fuse3 openssh-client openssh-server procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/ssh_hosts.sh"
 trigger=1
@@ -19,4 +18,4 @@ boot_host head
 run_on_host head tgfs down
 sleep 1
 [[ $(get_remote_state n1 0) == S ]] || ((exit_status != 0)) ||
-  check_known_issue fail_case "the rank is still stopped after down exited with status $exit_status and the output '$output'"
+  fail_case "the rank is still stopped after down exited with status $exit_status and the output '$output'"

@@ -3,7 +3,6 @@
 # --front-end-host, "clients here reach it through the launcher" (launch.md), so `tgfs up` must need no ssh.
 # user: root
 # packages: fuse3 openssh-client openssh-server procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/ssh_hosts.sh"
 trigger=1
@@ -15,4 +14,4 @@ printf '#!/bin/sh\nexec %s "$@"\n' "$TGFS_SSH_COMMAND" > bin/run_on_node
 chmod +x bin/*
 if ((trigger)); then host_option='--pbs-job 1'; else host_option='--hosts n1'; fi
 run_on_host head "PATH=$PWD/bin:\$PATH tgfs up $host_option --launcher-command 'run_on_node {host}' --ssh-command false --front-end-host n1"
-check_known_issue expect_status 0
+expect_status 0

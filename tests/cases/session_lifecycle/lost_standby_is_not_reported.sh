@@ -3,7 +3,6 @@
 # up and exit with status 3, and `tgfs down` must exit with status 3 for a daemon that it cannot reach.
 # user: root
 # packages: fuse3 openssh-client openssh-server procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/ssh_hosts.sh"
 trigger=1
@@ -16,4 +15,4 @@ sleep 3
 run_on_host head tgfs status
 status_summary="$exit_status ${output%%$'\n'*}"
 run_on_host head tgfs down
-check_known_issue expect_equal "results of status and down <$output>" '3 status: degraded, 3' "$status_summary, $exit_status"
+expect_equal "results of status and down <$output>" '3 status: degraded, 3' "$status_summary, $exit_status"

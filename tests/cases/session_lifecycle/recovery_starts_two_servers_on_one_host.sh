@@ -3,7 +3,6 @@
 # same `tgfs up` starts new daemons. A host with two names must count once, so one group write appends once to its file.
 # user: root
 # packages: fuse3 openssh-client openssh-server procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/ssh_hosts.sh"
 trigger=1
@@ -17,9 +16,9 @@ run_on_host head "$up_command"
 for host in head n1; do power_off_host "$host"; done
 for host in head n1 n2; do boot_host "$host"; done
 run_on_host head "$up_command"
-check_known_issue expect_status '0|3'
+expect_status '0|3'
 mkdir mnt
 : > disk.n1/log
 : > disk.n2/log
 run_on_host head 'tgfs mount mnt && echo line >> mnt/nodes/@all/files/data/log; tgfs read nodes/@all:filter=count/system/version'
-check_known_issue expect_equal "line count of the file on n2, with <$output>" 1 "$(wc -l < disk.n2/log)"
+expect_equal "line count of the file on n2, with <$output>" 1 "$(wc -l < disk.n2/log)"

@@ -3,7 +3,6 @@
 # must leave it as it is.
 # user: root
 # packages: fuse3 openssh-client openssh-server procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/ssh_hosts.sh"
 trigger=1
@@ -13,4 +12,4 @@ if ((trigger)); then mode=775; else mode=700; fi
 on_host spare mkdir -m "$mode" "$LOCAL/team"
 run_on_host head tgfs up --hosts n1 --standby "spare:$LOCAL/team"
 run_on_host spare stat --format=%a "$LOCAL/team"
-check_known_issue expect_equal 'mode of the directory' "$mode" "$output"
+expect_equal 'mode of the directory' "$mode" "$output"

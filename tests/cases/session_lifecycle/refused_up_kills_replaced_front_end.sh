@@ -3,7 +3,6 @@
 # `tgfs up`. A session is running, so it must stay, as it does without the earlier crash: its named group survives.
 # user: root
 # packages: fuse3 openssh-client openssh-server procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/ssh_hosts.sh"
 trigger=1
@@ -18,4 +17,4 @@ run_on_host head tgfs up
 ip link set vn1 up
 sleep 5
 run_on_host head 'tgfs ls groups || { tgfs up; tgfs ls groups; }'
-check_known_issue expect_output '^suspects'
+expect_output '^suspects'

@@ -4,7 +4,6 @@
 # standby, or refuse. It must not end the live session: the group, the lease and the standby host's mount stay.
 # user: root
 # packages: fuse3 openssh-client openssh-server procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/ssh_hosts.sh"
 trigger=1
@@ -22,10 +21,10 @@ wait_until on_host spare 'tgfs status 2> /dev/null | grep -q "takeovers: 1"'
 boot_host head
 # The control has a session directory that survives the reboot.
 ((trigger)) || on_host head cp -a backup "$TGFS_SESSION"
-check_known_issue expect_equal 'state of the leased rank before up' T "$(get_remote_state n1 0)"
+expect_equal 'state of the leased rank before up' T "$(get_remote_state n1 0)"
 run_on_host head tgfs up --hosts n1 --standby spare
 up_status=$exit_status
 sleep 1
 run_on_host spare 'tgfs ls groups; ls mnt'
-check_known_issue expect_equal "after up with status $up_status, rank state, named groups and mount" 'T suspects jobs' \
+expect_equal "after up with status $up_status, rank state, named groups and mount" 'T suspects jobs' \
   "$(get_remote_state n1 0) $(grep -o suspects <<< "$output") $(grep -x jobs <<< "$output")"

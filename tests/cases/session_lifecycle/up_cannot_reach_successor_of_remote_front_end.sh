@@ -3,7 +3,6 @@
 # its session directory. `tgfs up` must continue the session, which is alive, with its named group.
 # user: root
 # packages: fuse3 openssh-client openssh-server procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/ssh_hosts.sh"
 trigger=1
@@ -17,4 +16,4 @@ wait_until on_host head 'tgfs ls groups | grep -q suspects'
 power_off_host head
 boot_host head
 run_on_host head 'tgfs up --hosts n1,n2,n3 --front-end-host n1 --standby n2; tgfs ls groups'
-check_known_issue expect_output '^suspects'
+expect_output '^suspects'

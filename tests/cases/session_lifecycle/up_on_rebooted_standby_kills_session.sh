@@ -4,7 +4,6 @@
 # must do so or refuse. The primary must keep its nodes, its named group and its lease.
 # user: root
 # packages: fuse3 openssh-client openssh-server procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/ssh_hosts.sh"
 trigger=1
@@ -21,4 +20,4 @@ boot_host spare
 ((!trigger)) || run_on_host spare tgfs up --hosts n1,n2 --standby spare
 sleep 5
 run_on_host head tgfs read groups/suspects/@all:filter=count/status
-check_known_issue expect_equal "state of the leased rank, and first word of <$output>" 'T complete:' "$(get_remote_state n1 0) ${output%% *}"
+expect_equal "state of the leased rank, and first word of <$output>" 'T complete:' "$(get_remote_state n1 0) ${output%% *}"

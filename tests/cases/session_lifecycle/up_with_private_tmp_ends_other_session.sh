@@ -4,7 +4,6 @@
 # path. The second `up` must leave the first session alone: its named group and its lease stay.
 # user: root
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 cp -r "$(dirname "$(command -v tgfs)")" /dev/shm/bin
@@ -28,4 +27,4 @@ else
 fi
 sleep 1
 run_in_container "$first_pid" tgfs ls groups
-check_known_issue expect_equal 'state of the leased rank, and groups of the first session' 'T suspects' "$(get_states "${rank_pids[0]}") ${output%/}"
+expect_equal 'state of the leased rank, and groups of the first session' 'T suspects' "$(get_states "${rank_pids[0]}") ${output%/}"

@@ -3,7 +3,6 @@
 # standby must take over with the same state, as it does after a power loss: both nodes stay up, and the lease holds.
 # user: root
 # packages: slurmctld slurmd slurm-client openssh-client openssh-server procps
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_slurm
@@ -22,8 +21,8 @@ unshare --pid --fork --kill-child --mount-proc bash -c "
   ((!$trigger)) || { kill -TERM -1; sleep 1; }" &
 wait_until test -e started
 run_tgfs write "jobs/$job_id.0/@all/ctl" stop_for 10m inspection
-check_known_issue expect_status 0
+expect_status 0
 touch shutdown
 sleep 15
 run_tgfs read "jobs/$job_id.0/@all:filter=count/status"
-check_known_issue expect_equal "states of the leased ranks, and first word of <$output>" 'TT complete:' "$(get_states $(pgrep -x task)) ${output%% *}"
+expect_equal "states of the leased ranks, and first word of <$output>" 'TT complete:' "$(get_states $(pgrep -x task)) ${output%% *}"

@@ -173,7 +173,9 @@ def test_front_end_runs_in_the_first_usable_pod_and_sees_only_the_ranks(cluster)
 
             # As after a restart of this host.
             forwarder_pids = network.run_command("pgrep", "--full", "^[^ ]*tgfsd .*--forward").stdout.split()
-            network.run_command("kill", "-KILL", *forwarder_pids, as_root=True)
+            network.run_command(
+                "kill", "-KILL", min(forwarder_pids, key=int), as_root=True
+            )  # The supervisor.
             assert cluster.run_tgfs("up").stdout.startswith("recovered")
             assert "2 ranks in 1 class" in cluster.run_tgfs("stacks").stdout
             cluster.run_tgfs("down")

@@ -79,5 +79,9 @@ def test_failed_standby_leaves_a_partial_session(network):
         *command, "up", "--hosts", "cn5", "--standby", "n1", expected_status=3
     ).stderr
     assert "name another with --standby HOST:DIR" in errors
-    assert "nodes_up: 1" in network.run_command(*command, "status").stdout
+    output = network.run_command(*command, "status", expected_status=3).stdout
+    assert "standby: down" in output
+    assert "nodes_up: 1" in output
+    network.run_command(*command, "remove", "standby")
+    network.run_command(*command, "status")
     network.run_command(*command, "down")
