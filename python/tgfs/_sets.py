@@ -60,6 +60,8 @@ class NameSet(Set[Name]):
 
     def __init__(self, names: str | Iterable[Name] = "") -> None:
         """`names` is folded text, such as "cn[001-128]", which is expanded at first use, or the names."""
+        if isinstance(names, (bytes, bytearray, memoryview)):
+            raise TypeError(f"names must be text or an iterable of names, got {type(names).__name__}")
         if isinstance(names, str):
             self.__dict__["_text"] = names
         else:

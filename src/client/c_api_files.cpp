@@ -1,4 +1,6 @@
 // The C library's calls on files.
+#include "base/common/file_version.h"
+#include "client/block_sizer.h"
 #include "client/c_api.h"
 
 namespace protocol = tgfs::client_protocol;
@@ -52,14 +54,18 @@ const char* tgfs_read_all(tgfs_file* file, size_t* size) {
     remote.rewind_report();
     Result<size_t> received_size;
     // Generated content arrives whole.
+    tgfs::BlockSizer sizer(tgfs::kMaxFetchBytes);
+    const bool is_real_file = remote.get_traits().is_single_real_file;
     do {
       const size_t offset = content.get_bytes().view.size();
-      received_size = read_range(*file, offset, UINT64_MAX, [&](size_t payload_size) {
-        content.shrink(offset);
-        return content.extend(payload_size);
-      });
+      received_size =
+          read_range(*file, offset, is_real_file ? sizer.get_size() : UINT64_MAX, [&](size_t payload_size) {
+            content.shrink(offset);
+            return content.extend(payload_size);
+          });
       if (!received_size) return forward_error(received_size);
-    } while (*received_size > 0 && (remote.get_traits().is_single_real_file || remote.has_pending_report()));
+    } while (*received_size > 0 &&
+             ((is_real_file && sizer.finish_read(*received_size)) || remote.has_pending_report()));
     const std::string_view text = content.get_bytes().view;
     if (size != nullptr) *size = text.size();
     return text.data();

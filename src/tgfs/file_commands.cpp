@@ -40,11 +40,17 @@ Result<ExitStatus> read_blocks(client::Session& session, const std::string& path
   Result<client::File> file = session.open_file(path, O_RDONLY | TGFS_O_READ_AT_OPEN);
   if (!file) return forward_error(file);
   std::vector<char> buffer(size_t{512} << 10);
+  // A growing log may never give an empty read.
+  const Path parsed = parse_path(path).value_or(Path{});
+  const bool ends_at_short_read = parsed.get_selector_count() == 0 && parsed.components.size() > 2 &&
+                                  parsed.components[0].text == "nodes" &&
+                                  parsed.components[2].text == "files";
   for (uint64_t offset = 0;;) {
     const Result<size_t> size = file->read(buffer, offset);
     if (!size) return forward_error(size);
     if (*size == 0) return get_exit_status(file->is_complete());
     if (const Status status = on_block({buffer.data(), *size}); !status) return forward_error(status);
+    if (ends_at_short_read && *size < buffer.size()) return get_exit_status(file->is_complete());
     offset += *size;
   }
 }

@@ -7,6 +7,10 @@
 
 namespace tgfs {
 
+// The most that one read of a single real file returns. A shorter one that is below its size has reached the
+// end.
+inline constexpr uint64_t kMaxFetchBytes = uint64_t{8} << 20;
+
 FileVersion make_file_version(const struct stat& status, bool is_size_unknown = false);
 
 // Whether the file reports size 0 whatever its content, as in procfs.

@@ -49,7 +49,8 @@ Status print_differences(std::span<const ContentClass> versions, uint64_t member
 Result<ExitStatus> run_diff(client::Session& session, const DiffArguments& arguments) {
   // Only `classes` tells two functions of one name apart in a job's stacks.
   const bool has_digests = arguments.is_brief && (!is_group_path(arguments.file) ||
-                                                  arguments.file.find("/files/") != std::string::npos);
+                                                  arguments.file.find("/files/") != std::string::npos ||
+                                                  arguments.file.find("stack") == std::string::npos);
   const Result<GroupReport> report = read_group(session, arguments.selection, arguments.file,
                                                 has_digests ? ":filter=digest" : ":filter=classes");
   if (!report) return forward_error(report);

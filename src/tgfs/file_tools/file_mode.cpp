@@ -45,4 +45,13 @@ Result<ModeChange> parse_file_mode(const std::string& text) {
   return change;
 }
 
+uint32_t apply_umask(uint32_t mode) {
+  static const mode_t mask = [] {
+    const mode_t value = umask(ACCESSPERMS);
+    umask(value);
+    return value;
+  }();
+  return mode & ACCESSPERMS & ~mask;
+}
+
 }  // namespace tgfs::tools

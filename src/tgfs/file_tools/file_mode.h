@@ -20,4 +20,7 @@ struct ModeChange {
 // applies to all, except that it grants `w` only to the owner, as under the usual umask.
 Result<ModeChange> parse_file_mode(const std::string& text);
 
+// Returns the permission bits of `mode` that this process's umask leaves. Thread-safe.
+uint32_t apply_umask(uint32_t mode);
+
 }  // namespace tgfs::tools

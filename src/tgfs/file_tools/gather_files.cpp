@@ -4,12 +4,17 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 
 #include "base/common/file_descriptor.h"
 #include "base/selectors/path.h"
+#include "client/block_sizer.h"
 #include "tgfs/file_tools/copy_arguments.h"
 #include "tgfs/file_tools/copy_progress.h"
 #include "tgfs/file_tools/display.h"
+#include "tgfs/file_tools/file_mode.h"
+#include "tgfs/file_tools/local_copy.h"
+#include "tgfs/launch/interruption.h"
 
 namespace tgfs::tools {
 namespace {
@@ -29,11 +34,10 @@ struct RemoteEntry {
 class Gather {
  public:
   Gather(client::Session& session, const CopyArguments& arguments)
-      : session_(session), arguments_(arguments) {
-    umask(umask_);
-  }
+      : session_(session), arguments_(arguments) {}
 
-  // Finds every file first, so that the progress has its total.
+  // Finds every file first, so that the progress has its total, and a destination inside the source is not
+  // copied again.
   Status copy_entries(std::vector<RemoteEntry> entries) {
     while (!entries.empty()) {
       const Status status =
@@ -42,11 +46,19 @@ class Gather {
       if (!status) return status;
       entries = std::exchange(children_, {});
     }
-    const Status status =
-        run_tasks(files_.size(), kGatherConcurrency, [&](size_t index, size_t /*thread_index*/) {
-          return copy_file(files_[index].first, files_[index].second);
-        });
+    for (const auto& [path, mode] : directories_) {
+      if (Status made = make_directories(path.parent_path()); !made) return made;
+      if (mkdir(path.c_str(), mode | S_IRWXU) != 0 && errno != EEXIST)
+        return make_system_error(path.native());
+    }
+    catch_interruptions();  // Each thread then removes its temporary file.
+    Status status = run_tasks(files_.size(), kGatherConcurrency, [&](size_t index, size_t /*thread_index*/) {
+      return copy_file(files_[index].first, files_[index].second);
+    });
     progress_.print_above([] {});
+    for (const fs::path& directory : changed_directories_) {
+      if (status) status = sync_directory(directory);
+    }
     return status;
   }
 
@@ -70,8 +82,8 @@ class Gather {
   }
 
  private:
-  static std::string format_path(const RemoteEntry& entry) {
-    return fmt::format("nodes/{}/files/{}", escape_literal_path(entry.node), entry.path);
+  static std::string format_path(const RemoteEntry& entry, std::string_view tree = "files") {
+    return fmt::format("nodes/{}/{}/{}", escape_literal_path(entry.node), tree, entry.path);
   }
 
   // A node that has timed out would do so for each of its files.
@@ -92,8 +104,13 @@ class Gather {
     return error.code == ENOTCONN ? tl::unexpected(error) : Status();
   }
 
-  static Status make_directories(const fs::path& path) {
+  // The caller then adds an entry to `path`.
+  Status make_directories(const fs::path& path) {
     std::error_code error;
+    const std::scoped_lock lock(mutex_);
+    fs::path directory = fs::absolute(path, error);
+    while (changed_directories_.insert(directory).second && !fs::exists(directory, error))
+      directory = directory.parent_path();
     fs::create_directories(path, error);
     return error ? make_error(error.value(), "{}: {}", path.native(), error.message()) : Status();
   }
@@ -102,7 +119,7 @@ class Gather {
     if (is_unreachable(entry.node)) return {};
     const auto status = session_.query_status(format_path(entry));
     if (!status) return record_failure(entry, status.error());
-    const mode_t mode = status->permissions.value_or(kDefaultPermissions) & ACCESSPERMS;
+    const mode_t mode = apply_umask(status->permissions.value_or(kDefaultPermissions));
     if (status->attributes.type != FileType::kDirectory) {
       progress_.add_total_bytes(status->size.value_or(0));
       const std::scoped_lock lock(mutex_);
@@ -110,12 +127,12 @@ class Gather {
       return {};
     }
     if (!arguments_.is_recursive) return record_failure(entry, {EISDIR, "is a directory; add -r"});
-    const Result<client::DirectoryListing> listing = session_.list_directory(format_path(entry));
+    // `links/` also lists the links without a target, but has no path through a link.
+    Result<client::DirectoryListing> listing = session_.list_directory(format_path(entry, "links"));
+    if (!listing && listing.error().code != ETIMEDOUT) listing = session_.list_directory(format_path(entry));
     if (!listing) return record_failure(entry, listing.error());
-    if (Status made = make_directories(entry.local_path.parent_path()); !made) return made;
-    if (mkdir(entry.local_path.c_str(), mode | S_IRWXU) != 0 && errno != EEXIST)
-      return make_system_error(entry.local_path.native());
     const std::scoped_lock lock(mutex_);
+    directories_.emplace_back(entry.local_path, mode);
     for (const DirectoryEntry& child : listing->entries) {
       if (child.name.find('/') != std::string::npos || child.name == "..")
         return make_error(EBADMSG, "{} has listed {:?}, which is no file name", entry.node, child.name);
@@ -131,26 +148,21 @@ class Gather {
     Result<client::File> source = session_.open_file(format_path(entry));
     if (!source) return record_failure(entry, source.error());
     if (Status made = make_directories(entry.local_path.parent_path()); !made) return made;
-    std::string temporary_path = entry.local_path.parent_path() / ".tgfs-XXXXXX";
-    FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
-    if (!file) return make_system_error(entry.local_path.native());
+    const auto copy = LocalCopy::create_for(entry.local_path);
+    if (!copy) return forward_error(copy);
     thread_local std::vector<char> buffer(kBlockBytes);
-    Result<size_t> size;
-    Status status;
     uint64_t offset = 0;
-    for (; status && (size = source->read(buffer, offset)) && *size > 0; offset += *size) {
-      std::string_view block(buffer.data(), *size);
-      status = write_all(file.get(), block);
+    BlockSizer sizer(buffer.size());
+    for (bool has_more = true; has_more;) {
+      if (Status status = check_interruption(); !status) return status;
+      const Result<size_t> size = source->read(std::span(buffer).first(sizer.get_size()), offset);
+      if (!size) return record_failure(entry, size.error());
+      if (Status status = (*copy)->append_bytes({buffer.data(), *size}); !status) return status;
       progress_.add_copied_bytes(*size);
+      offset += *size;
+      has_more = sizer.finish_read(*size);
     }
-    if (status && size &&
-        (fchmod(file.get(), mode & ~umask_) != 0 || close(file.release()) != 0 ||
-         rename(temporary_path.c_str(), entry.local_path.c_str()) != 0))
-      status = make_system_error("cannot install the copy");
-    if (!status || !size) unlink(temporary_path.c_str());
-    if (!status)
-      return make_error(status.error().code, "{}: {}", entry.local_path.native(), status.error().message);
-    if (!size) return record_failure(entry, size.error());
+    if (Status status = (*copy)->install_file(mode); !status) return status;
     const std::scoped_lock lock(mutex_);
     ++file_count_;
     byte_count_ += offset;
@@ -159,11 +171,12 @@ class Gather {
 
   client::Session& session_;
   const CopyArguments& arguments_;
-  const mode_t umask_ = umask(0);
   CopyProgress progress_;
   std::mutex mutex_;
-  std::vector<RemoteEntry> children_;  // Of the directories of the current level.
+  std::vector<RemoteEntry> children_;                     // Of the directories of the current level.
+  std::vector<std::pair<fs::path, mode_t>> directories_;  // Each after its parent.
   std::vector<std::pair<RemoteEntry, mode_t>> files_;
+  std::set<fs::path> changed_directories_;
   std::map<std::string, int> node_errors_;  // The code of each node's latest failure.
   // The nodes, by the path and then the code and message of their failure.
   std::map<std::pair<std::string, std::pair<int, std::string>>, std::vector<std::string>> failures_;

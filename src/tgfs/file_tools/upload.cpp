@@ -5,6 +5,7 @@
 #include <array>
 
 #include "base/common/file_descriptor.h"
+#include "tgfs/file_tools/file_mode.h"
 
 namespace tgfs::tools {
 namespace {
@@ -14,7 +15,7 @@ class Upload {
  public:
   Upload(const LocalFile& source, FileDescriptor file, CopyProgress& progress)
       : source_(source), file_(std::move(file)), progress_(progress) {
-    header_ = fmt::format("{} {:o}", source.status.st_size, source.status.st_mode & ACCESSPERMS);
+    header_ = fmt::format("{} {:o}", source.status.st_size, apply_umask(source.status.st_mode));
     uint64_t key = 0;
     is_pipelined_ = std::cmp_greater_equal(source.status.st_size, kMinPipelinedBytes) &&
                     getentropy(&key, sizeof key) == 0;
@@ -69,7 +70,8 @@ class Upload {
                                        static_cast<off_t>(offset + size - header_.size())));
     }
     if (size < part.size() || (offset + size == stream_size_ && has_source_changed()))
-      return make_error(EIO, "{} changed or became unreadable during the copy; no node was changed",
+      return make_error(EIO,
+                        "{} changed or became unreadable during the copy, so no node has received this file",
                         source_.path);
     Result<GroupReport> report = write_and_parse_report(group, part, offset);
     progress_.add_copied_bytes(size - header_size);

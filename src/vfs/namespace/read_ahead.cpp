@@ -2,11 +2,12 @@
 
 #include <algorithm>
 
+#include "base/common/file_version.h"
+
 namespace tgfs {
 namespace {
 
 constexpr uint64_t kMinSequentialBytes = uint64_t{2} << 20;
-constexpr uint64_t kMaxFetchBytes = uint64_t{8} << 20;
 // Below the size from which a daemon's allocator maps new pages for each buffer. See
 // journal/file-transfers.md.
 constexpr uint64_t kMaxAheadBytes = uint64_t{3} << 20;

@@ -2,7 +2,6 @@
 # An operator has made a gathered copy private. The next `tgfs cp --gather` replaces it. As with cp, only a new file
 # gets the source's mode, and a replacement keeps the permission bits or is refused. With trigger=0 the source is
 # private too.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir export
@@ -13,4 +12,4 @@ tgfs cp --gather data/service.conf backup
 chmod 600 backup/sim0/service.conf
 echo 'token 2' > export/service.conf
 run_tgfs cp --gather data/service.conf backup
-check_known_issue expect_equal mode 600 "$(stat -c %a backup/sim0/service.conf)"
+expect_equal mode 600 "$(stat -c %a backup/sim0/service.conf)"

@@ -3,7 +3,6 @@
 # power loss. A copy that `tgfs cp` has confirmed must survive that. With trigger=0 the case runs `sync` first.
 # user: root
 # packages: e2fsprogs
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir export backup
@@ -18,4 +17,4 @@ expect_output 'complete: sim0'
 ((trigger)) || sync -f backup
 cp disk.img snapshot.img
 e2fsck -fy snapshot.img > /dev/null 2>&1 || (($? == 1))
-check_known_issue expect_equal 'the copy after a power loss' 'the only copy' "$(debugfs -R 'cat sim0/result' snapshot.img 2>&1 | tail -n +2 | xargs)"
+expect_equal 'the copy after a power loss' 'the only copy' "$(debugfs -R 'cat sim0/result' snapshot.img 2>&1 | tail -n +2 | xargs)"

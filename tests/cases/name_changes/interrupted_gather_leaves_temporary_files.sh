@@ -1,7 +1,6 @@
 #!/bin/bash
 # `tgfs cp --gather` gets SIGTERM during its copies. An unfinished replacement must leave no temporary file. With
 # trigger=0 it gets no signal.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0,1} backup
@@ -16,4 +15,4 @@ if ((trigger)); then
 fi
 wait $copy_pid || true
 run_tgfs down
-check_known_issue expect_equal 'temporary files' '' "$(find backup -type f ! -name checkpoint -printf '%p (%s bytes) ')"
+expect_equal 'temporary files' '' "$(find backup -type f ! -name checkpoint -printf '%p (%s bytes) ')"
