@@ -20,6 +20,25 @@ with its old `conf`. On a shared file system, a member that finds its opened ino
 
 A successor of the front end does not recover these outcomes, because the nodes' latest record may be that of the check.
 
+## Members that share a directory
+
+Eight nodes on one directory deleted 283 later files in 100 removals, and lost 506 of 6,551 lines in 150 rotations. A check of the inode does not suffice:
+Linux has no removal or rename on condition of an inode, and another member can act between the check and the call.
+
+| option | verdict |
+| --- | --- |
+| The front end picks one member for each file | Not built. Inode numbers and devices identify no file across hosts, and cloned disks have equal ones. |
+| `RENAME_NOREPLACE` | Not built. It helps neither a removal nor a rename over an old log, and NFS lacks it. |
+| Rename to a tombstone, and remove that at the close | Not built. A crash keeps the data under a hidden name, and the space is freed late. |
+| `flock` on the directory | Not built. On NFS it excludes no other host, and the job may use that lock itself. |
+| A lock file whose name is unique to the operation (chosen) | `O_EXCL` works across hosts. A stale lock blocks no later operation. Both cases then lost nothing. |
+
+Each member that still finds its inode pays for one creation and one removal. A directory that takes no file is changed without the lock, because `rm` must work
+on a full disk; there the race remains. A member that is paused with the lock fails the others of that directory at the deadline.
+
+A change without `-f` or `-p` also takes one more round trip, which asks whether any member has made it. Only that tells "a member that shares the directory was
+first" from "another caller was first".
+
 ## Losses that ordinary programs would have
 
 | program | loss | defense |
@@ -77,6 +96,7 @@ The libraries and `tgfs write` keep their membership, because their `mkdir` reac
 
 ## What remains
 
+- An open directory of a group follows its path, because a group has no inode number. So does the root of an export.
 - `rm -r` of a group on the mount fails at a link to a directory, and at a dangling one, which a group does not list. `tgfs rm -r` removes both.
 - With a set of names, a directory that some of the nodes lack lists `@:partial`. `rm -r` removes everything else, and then fails for that entry.
 - The mount ignores a directory's new times, and has no hard links. `rsync` to a group fails.

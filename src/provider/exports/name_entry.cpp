@@ -1,9 +1,11 @@
 // A name in an exported directory, which each write creates, removes or changes.
-#include <dirent.h>
 #include <sys/syscall.h>
+
+#include <thread>
 
 #include "base/common/name_change.h"
 #include "provider/entry/basic_entries.h"
+#include "provider/exports/directory_removal.h"
 #include "provider/exports/exported_entries.h"
 #include "provider/exports/staged_file.h"
 #include "provider/exports/writable_inode.h"
@@ -11,9 +13,7 @@
 namespace tgfs {
 namespace {
 
-constexpr int kMaxTreeDepth = 256;  // Each level holds a descriptor.
-
-using DirectoryStream = std::unique_ptr<DIR, int (*)(DIR*)>;
+constexpr Duration kMaxLockRetryDelay = std::chrono::milliseconds(50);
 
 Status check_call(long result, std::string_view name) {
   return result == 0 ? Status() : make_system_error(name);
@@ -26,51 +26,13 @@ tl::unexpected<Error> make_link_error(std::string_view name) {
                     name);
 }
 
-DirectoryStream open_directory(int parent_descriptor, const char* name) {
-  FileDescriptor descriptor(openat(parent_descriptor, name, O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
-  DirectoryStream stream(descriptor ? fdopendir(descriptor.get()) : nullptr, closedir);
-  if (stream) descriptor.release();
-  return stream;
-}
-
-// Skips `.` and `..`.
-const char* read_name(DIR* stream) {
-  const dirent* item = readdir(stream);
-  while (item != nullptr && !check_entry_name(item->d_name)) item = readdir(stream);
-  return item != nullptr ? item->d_name : nullptr;
-}
-
-Status check_empty(const Location& directory) {
-  const DirectoryStream stream = open_directory(directory.inode->get_descriptor(), ".");
-  if (!stream || read_name(stream.get()) == nullptr) return {};
-  return make_error(ENOTEMPTY, "the directory '{}' is not empty", directory.name);
-}
-
 Status check_writable(const Location& directory) {
   return check_call(faccessat(directory.inode->get_descriptor(), ".", W_OK | X_OK, 0),
                     "the parent directory");
 }
 
-// Removes what it can, and returns the first error. Members that share the tree remove each other's names.
-Status remove_tree(const WriteRequest& request, int parent_descriptor, const char* name, int depth,
-                   bool& has_effect) {
-  const auto remove_name = [&](int flags) {
-    if (Status status = request.check_expiry(); !status) return status;
-    const bool is_removed = unlinkat(parent_descriptor, name, flags) == 0;
-    has_effect |= is_removed;
-    return is_removed || errno == ENOENT || errno == ESTALE ? Status() : make_system_error(name);
-  };
-  Status status = remove_name(0);
-  if (status || status.error().code != EISDIR) return status;
-  if (depth == kMaxTreeDepth) return make_error(ELOOP, "the tree has more than {} levels", kMaxTreeDepth);
-  const DirectoryStream stream = open_directory(parent_descriptor, name);
-  status = {};
-  while (const char* child = stream ? read_name(stream.get()) : nullptr) {
-    Status child_status = remove_tree(request, dirfd(stream.get()), child, depth + 1, has_effect);
-    if (!child_status && child_status.error().code == ETIME) return child_status;
-    if (status) status = std::move(child_status);
-  }
-  return status ? remove_name(AT_REMOVEDIR) : status;
+bool has_inode_number(const InodePointer& inode, uint64_t number) {
+  return inode && inode->make_version(inode->get_status()).inode_number == number;
 }
 
 // One command on one member. Each method returns the error that it can predict before it has any effect.
@@ -95,17 +57,70 @@ class NameOperation {
     if (change_.is_on_mount && !lookup_.link_name.empty()) return make_link_error(lookup_.link_name);
     const Result<LocationPointer> directory = find_directory(directories_.back());
     if (!directory) return report_missing_directory(directory.error());
-    const Result<LocationPointer> location = pin_child(*directory, lookup_.name, Blocking::kAllowed);
-    if (!location) return forward_error(location);
-    location_ = *location;
+    if (Status status = pin_name(*directory).and_then([this] { return check_expectations(); }); !status)
+      return status;
     if (change_.action == NameAction::kMakeDirectory) return make_directory();
     if (change_.action == NameAction::kMakeLink) return make_link();
+    if (change_.action != NameAction::kSetPermissions) {
+      if (Status status = lock_name(); !status) return status;
+    }
     if (change_.action == NameAction::kRename) return rename_entry();
-    if (!location_->inode) return report_no_work(make_not_found_error(lookup_.name));
+    if (!has_source()) return report_no_work(make_not_found_error(lookup_.name));
     return change_.action == NameAction::kSetPermissions ? set_permissions() : remove_entry();
   }
 
+  bool has_effect() const { return has_effect_; }
+
  private:
+  Status pin_name(const LocationPointer& directory) {
+    return pin_child(directory, lookup_.name, Blocking::kAllowed).map([this](LocationPointer location) {
+      location_ = std::move(location);
+    });
+  }
+
+  Status check_expectations() const {
+    if (change_.expected_directory_number &&
+        !has_inode_number(location_->parent->inode, *change_.expected_directory_number))
+      return make_error(ESTALE, "another directory has taken the name '{}'", location_->parent->name);
+    if (change_.expected_inode_number && !has_inode_number(location_->inode, *change_.expected_inode_number))
+      return make_error(ESTALE, "the open file has lost the name '{}'", lookup_.name);
+    if (change_.needs_directory && location_->inode && !location_->is_directory())
+      return make_error(ENOTDIR, "'{}' is not a directory", lookup_.name);
+    return {};
+  }
+
+  // Whether the name has the file to change. In a group, a later file of that name may follow another
+  // member's change.
+  bool has_source() const {
+    return location_->inode &&
+           (command_.group_change_id == 0 || change_.action == NameAction::kSetPermissions ||
+            (opened_inode_ && location_->inode->is_same_file(*opened_inode_)));
+  }
+
+  // Linux has no removal or rename on condition of an inode, so the members that share a directory take
+  // turns. A directory that takes no lock file, as on a full disk, is changed without one.
+  Status lock_name() {
+    const LocationPointer directory = location_->parent;
+    const uint64_t lock_number = command_.group_change_id ^ std::hash<std::string>()(lookup_.name);
+    Duration delay = std::chrono::microseconds(200);
+    for (; command_.group_change_id != 0 && !is_check() && has_source();
+         delay = std::min(2 * delay, kMaxLockRetryDelay)) {
+      if (Status status = request_.check_expiry(); !status) return status;
+      auto lock = TemporaryName::create_lock(directory->inode, lock_number);
+      const bool is_busy = !lock && lock.error().code == EEXIST;
+      if (lock) lock_ = std::move(*lock);
+      location_.reset();  // See remove_entry.
+      if (is_busy) std::this_thread::sleep_for(delay);
+      if (Status status = pin_name(directory); !status || !is_busy) return status;
+    }
+    return {};
+  }
+
+  Status finish_change(const Location& directory) {
+    has_effect_ = true;
+    return sync_directory(*directory.inode);
+  }
+
   bool is_check() const { return command_.phase != NameCommand::Phase::kApply; }
   int get_directory_descriptor() const { return location_->parent->inode->get_descriptor(); }
   Status report_no_work(Status error) const { return command_.accepts_no_work ? Status() : std::move(error); }
@@ -151,21 +166,24 @@ class NameOperation {
     return enter_directory(*parent, location->name);
   }
 
-  Status make_directory() const {
+  Status make_directory() {
+    if (change_.needs_absence && opened_inode_) return make_error(EEXIST, "'{}' exists", lookup_.name);
+    if (change_.has_tool_checks && location_->is_link())
+      return make_error(ELOOP, "'{}' is a symbolic link, which a directory does not replace", lookup_.name);
     Status status = location_->inode ? make_error(EEXIST, "'{}' exists", lookup_.name)
                                      : check_writable(*location_->parent);
     if (status) status = request_.check_expiry();
     if (status && !is_check()) {
       status =
           check_call(mkdirat(get_directory_descriptor(), lookup_.name.c_str(), change_.permissions), "mkdir");
-      if (status) return sync_directory(*location_->parent->inode);
+      if (status) return finish_change(*location_->parent);
     }
     const bool has_directory =
         !status && status.error().code == EEXIST && enter_directory(location_->parent, lookup_.name);
     return has_directory ? report_no_work(status) : status;
   }
 
-  Status make_link() const {
+  Status make_link() {
     Status status = location_->inode ? make_error(EEXIST, "'{}' exists", lookup_.name)
                                      : check_writable(*location_->parent);
     if (status) status = request_.check_expiry();
@@ -173,13 +191,28 @@ class NameOperation {
       status =
           check_call(symlinkat(change_.link_target.c_str(), get_directory_descriptor(), lookup_.name.c_str()),
                      "symlink");
-      if (status) return sync_directory(*location_->parent->inode);
+      if (status) return finish_change(*location_->parent);
     }
     if (status || status.error().code != EEXIST) return status;
     std::string target(change_.link_target.size() + 1, '\0');
     const ssize_t size =
         readlinkat(get_directory_descriptor(), lookup_.name.c_str(), target.data(), target.size());
-    return size >= 0 && target.substr(0, size) == change_.link_target ? report_no_work(status) : status;
+    if (size >= 0 && target.substr(0, size) == change_.link_target) return report_no_work(status);
+    return change_.replaces_name ? replace_with_link() : status;
+  }
+
+  Status replace_with_link() {
+    if (is_check()) return check_writable(*location_->parent);
+    const auto name = TemporaryName::reserve_in(location_->parent->inode);
+    if (!name) return forward_error(name);
+    const int directory = get_directory_descriptor();
+    return check_call(symlinkat(change_.link_target.c_str(), directory, (*name)->get_text()), "symlink")
+        .and_then([this] { return request_.check_expiry(); })
+        .and_then([&] {
+          return check_call(renameat(directory, (*name)->get_text(), directory, lookup_.name.c_str()),
+                            lookup_.name);
+        })
+        .and_then([this] { return finish_change(*location_->parent); });
   }
 
   Status remove_entry() {
@@ -197,14 +230,16 @@ class NameOperation {
     location_.reset();
     opened_inode_.reset();
     const int descriptor = directory->inode->get_descriptor();
-    if (bool has_effect = false; change_.action == NameAction::kRemoveTree) {
-      const Status status = remove_tree(request_, descriptor, lookup_.name.c_str(), 0, has_effect);
-      return has_effect ? mark_unknown(status) : status;
+    if (change_.action == NameAction::kRemoveTree) {
+      const Status status = remove_tree(request_, descriptor, lookup_.name.c_str(), has_effect_);
+      if (!has_effect_) return status;
+      return status ? finish_change(*directory) : mark_unknown(status);
     }
     if (Status status = request_.check_expiry(); !status) return status;
     const int flags = needs_directory ? AT_REMOVEDIR : 0;
     const Status status = check_call(unlinkat(descriptor, lookup_.name.c_str(), flags), lookup_.name);
-    return !status && status.error().code == ENOENT ? report_no_work(status) : status;
+    if (status) return finish_change(*directory);
+    return status.error().code == ENOENT ? report_no_work(status) : status;
   }
 
   Status set_permissions() const {
@@ -215,7 +250,9 @@ class NameOperation {
     if (!(*target)->parent) return make_error(EPERM, "'{}' leads to the root of the export", lookup_.name);
     const struct stat& status = (*target)->inode->get_status();
     const mode_t old_permissions = status.st_mode & ALLPERMS;
-    const mode_t permissions = (old_permissions & change_.kept_permissions) | change_.permissions;
+    const mode_t kept_permissions =
+        change_.kept_permissions | (S_ISDIR(status.st_mode) ? change_.kept_directory_permissions : 0);
+    const mode_t permissions = (old_permissions & kept_permissions) | change_.permissions;
     if (old_permissions != permissions &&
         old_permissions != change_.expected_permissions.value_or(old_permissions)) {
       return make_error(EPERM,
@@ -253,9 +290,29 @@ class NameOperation {
            !has_opened_inode(location_->parent, lookup_.name);
   }
 
+  Status check_replacement(const Location& destination) const {
+    const auto source = resolve_child(location_->parent, lookup_.name, Blocking::kAllowed);
+    if (location_->inode->is_same_file(*destination.inode) ||
+        (source && (*source)->inode && (*source)->inode->is_same_file(*destination.inode)))
+      return make_error(EINVAL, "'{}' and '{}' are the same file", lookup_.name, destination.name);
+    const auto target = resolve_child(destination.parent, destination.name, Blocking::kAllowed);
+    if (!target && target.error().code == EXDEV)
+      return make_error(EACCES,
+                        "the symbolic link '{}' leads out of the export; to replace it, remove it first",
+                        destination.name);
+    if (destination.is_link() && target && (*target)->is_directory())
+      return make_error(EISDIR, "'{}' is a symbolic link to a directory", destination.name);
+    return {};
+  }
+
   Status check_rename(const Location& destination) const {
     if (!location_->inode) return make_not_found_error(lookup_.name);
+    if (!has_source())
+      return make_error(ESTALE, "another file has taken the name '{}' during the call", lookup_.name);
     if (destination.inode && !change_.may_replace) return make_error(EEXIST, "'{}' exists", destination.name);
+    if (change_.has_tool_checks && destination.inode) {
+      if (Status status = check_replacement(destination); !status) return status;
+    }
     if (!is_check()) return {};
     if (destination.inode && destination.is_directory() != location_->is_directory()) {
       return destination.is_directory() ? make_error(EISDIR, "'{}' is a directory", destination.name)
@@ -270,7 +327,7 @@ class NameOperation {
         .and_then([&] { return replaces_directory ? check_empty(destination) : Status(); });
   }
 
-  Status rename_entry() const {
+  Status rename_entry() {
     Result<LocationPointer> destination = find_destination();
     if (!destination) return forward_error(destination);
     const LocationPointer directory = (*destination)->parent;
@@ -282,7 +339,7 @@ class NameOperation {
     return !status && status.error().code != EINPROGRESS && is_renamed(directory, name) ? Status() : status;
   }
 
-  Status move_name(const LocationPointer& directory, const std::string& name) const {
+  Status move_name(const LocationPointer& directory, const std::string& name) {
     const auto rename_with = [&](unsigned flags) {
       if (Status status = request_.check_expiry(); !status) return status;
       return check_call(syscall(SYS_renameat2, get_directory_descriptor(), lookup_.name.c_str(),
@@ -292,7 +349,8 @@ class NameOperation {
     Status status = rename_with(change_.may_replace ? 0 : RENAME_NOREPLACE);
     if (!status && status.error().code == EINVAL && !change_.may_replace)
       status = rename_with(0);  // As on NFS.
-    return status ? sync_directory(*directory->inode) : status;
+    if (status && directory != location_->parent) status = finish_change(*location_->parent);
+    return status ? finish_change(*directory) : status;
   }
 
   const WriteRequest& request_;
@@ -302,6 +360,8 @@ class NameOperation {
   const std::vector<LocationPointer> directories_;  // Of the path, from the export's root.
   InodePointer opened_inode_;
   LocationPointer location_;  // Of the name, now.
+  std::unique_ptr<TemporaryName> lock_;
+  bool has_effect_ = false;
 };
 
 class NameEntry final : public ExportedEntry {
@@ -320,8 +380,11 @@ class NameEntry final : public ExportedEntry {
     const Result<NameCommand> command = decode_value<NameCommand>(request.data);
     if (!command) return forward_error(command);
     const bool is_applied = command->phase == NameCommand::Phase::kApply;
-    const Status status = NameOperation(request, *command, get_lookup(), directories_)
-                              .run_command(is_applied ? std::move(opened_inode_) : opened_inode_);
+    if (command->phase == NameCommand::Phase::kAudit)
+      return has_effect_ ? make_error(EALREADY, "this member has made the change") : Status();
+    NameOperation operation(request, *command, get_lookup(), directories_);
+    Status status = operation.run_command(is_applied ? std::move(opened_inode_) : opened_inode_);
+    has_effect_ |= operation.has_effect();
     if (!status || command->phase != NameCommand::Phase::kCancel) return status;
     return make_error(ECANCELED, "not changed, because not every member can be");
   }
@@ -329,6 +392,7 @@ class NameEntry final : public ExportedEntry {
  private:
   const std::vector<LocationPointer> directories_;
   InodePointer opened_inode_;
+  bool has_effect_ = false;
 };
 
 }  // namespace

@@ -44,12 +44,29 @@ void remove_file_at_exit(const std::string& name, const Inode& directory, TimePo
   release_name(name);
 }
 
+std::string format_name(uint64_t number) { return fmt::format(".tgfs-{:016x}", number); }
+
 }  // namespace
 
 Result<std::unique_ptr<TemporaryName>> TemporaryName::reserve_in(InodePointer directory) {
   uint64_t random_number = 0;  // Nodes on different hosts may share the directory.
   if (getentropy(&random_number, sizeof random_number) != 0) return make_system_error("getentropy");
-  std::string text = fmt::format(".tgfs-{:016x}", random_number);
+  return reserve_text(std::move(directory), format_name(random_number));
+}
+
+// The name is reserved after the creation, because its destructor would remove another caller's file.
+Result<std::unique_ptr<TemporaryName>> TemporaryName::create_lock(InodePointer directory, uint64_t number) {
+  const std::string text = format_name(number);
+  const int descriptor = directory->get_descriptor();
+  if (!FileDescriptor(
+          openat(descriptor, text.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR)))
+    return make_system_error("create a lock file");
+  auto name = reserve_text(directory, text);
+  if (!name) unlinkat(descriptor, text.c_str(), 0);
+  return name;
+}
+
+Result<std::unique_ptr<TemporaryName>> TemporaryName::reserve_text(InodePointer directory, std::string text) {
   Registry& registry = get_registry();
   std::unique_lock lock(registry.mutex);
   if (registry.is_closed) return make_error(ESHUTDOWN, "the session is ending");

@@ -14,6 +14,9 @@ namespace tgfs {
 class TemporaryName {
  public:
   static Result<std::unique_ptr<TemporaryName>> reserve_in(InodePointer directory);
+  // Creates the file of `number`, which excludes every other caller with that number and directory, on any
+  // host. Returns EEXIST while another one has it.
+  static Result<std::unique_ptr<TemporaryName>> create_lock(InodePointer directory, uint64_t number);
 
   TemporaryName(const TemporaryName&) = delete;
   TemporaryName& operator=(const TemporaryName&) = delete;
@@ -22,6 +25,7 @@ class TemporaryName {
   const char* get_text() const { return text_.c_str(); }
 
  private:
+  static Result<std::unique_ptr<TemporaryName>> reserve_text(InodePointer directory, std::string text);
   TemporaryName(InodePointer directory, std::string text);
 
   const InodePointer directory_;

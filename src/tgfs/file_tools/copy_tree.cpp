@@ -5,6 +5,7 @@
 
 #include "tgfs/file_tools/copy_arguments.h"
 #include "tgfs/file_tools/display.h"
+#include "tgfs/file_tools/file_mode.h"
 #include "tgfs/file_tools/upload.h"
 
 namespace tgfs::tools {
@@ -16,6 +17,7 @@ struct TreeEntry {
   LocalFile file;
   std::string relative_path;  // From the destination, with a leading `/`. Empty for the destination itself.
   std::string link_target;
+  bool needs_absence = false;  // See NameChange.
 };
 
 // The entries of one batch are independent of each other, and need only the earlier batches.
@@ -73,6 +75,7 @@ class TreeCopy {
   Status copy_entries(const std::vector<TreeEntry>& entries, size_t thread_count) {
     return run_tasks(entries.size(), thread_count, [&](size_t index, size_t /*thread_index*/) {
       const TreeEntry& entry = entries[index];
+      if (is_skipped(entry)) return Status();
       return copy_entry(entry).and_then(
           [&](GroupReport report) { return record_report(entry, std::move(report)); });
     });
@@ -92,12 +95,21 @@ class TreeCopy {
     return client::fold_set(names);
   }
 
-  bool is_complete() const { return printed_problems_.empty() && confirming_sets_.size() <= 1; }
+  bool is_complete() const {
+    return printed_problems_.empty() && skipped_directories_.empty() && confirming_sets_.size() <= 1;
+  }
   void erase_progress() {
     progress_.print_above([] {});
   }
 
  private:
+  bool is_skipped(const TreeEntry& entry) {
+    const std::scoped_lock lock(mutex_);
+    return std::ranges::any_of(skipped_directories_, [&](const std::string& prefix) {
+      return entry.relative_path.starts_with(prefix);
+    });
+  }
+
   Result<GroupReport> copy_entry(const TreeEntry& entry) {
     const mode_t mode = entry.file.status.st_mode;
     const std::string suffix = escape_literal_path(entry.relative_path);
@@ -108,24 +120,37 @@ class TreeCopy {
             return upload_file(session_, upload_path_ + suffix, group, entry.file, progress_);
           });
     }
-    const auto apply_action = [&](NameAction action) {
-      return change_names(session_, files_path_ + suffix, file,
-                          {.action = action,
-                           .permissions = (mode & ACCESSPERMS) | S_IRWXU,
-                           .may_be_needless = true,
-                           .link_target = entry.link_target});
-    };
-    if (S_ISDIR(mode)) return apply_action(NameAction::kMakeDirectory);
-    Result<GroupReport> report = apply_action(NameAction::kMakeLink);
-    if (!report || std::ranges::count(report->problems, "EEXIST", &Problem::error_name) == 0) return report;
-    return apply_action(NameAction::kUnlink).and_then([&](const GroupReport& /*report*/) {
-      return apply_action(NameAction::kMakeLink);
-    });
+    return change_names(session_, files_path_ + suffix, file,
+                        {.action = S_ISDIR(mode) ? NameAction::kMakeDirectory : NameAction::kMakeLink,
+                         .permissions = apply_umask(mode) | S_IRWXU,
+                         .may_be_needless = true,
+                         .replaces_name = true,
+                         .needs_absence = entry.needs_absence,
+                         .has_tool_checks = true,
+                         .link_target = entry.link_target});
+  }
+
+  // Whether the contents of the directory `entry` would overwrite other files on some node.
+  static bool is_misdirected(const TreeEntry& entry, const GroupReport& report) {
+    return S_ISDIR(entry.file.status.st_mode) &&
+           std::ranges::any_of(report.problems, [&](const Problem& problem) {
+             return problem.error_name == "ELOOP" || (entry.needs_absence && problem.error_name == "EEXIST");
+           });
   }
 
   // Prints each node's failure once, and not again for every further file.
   Status record_report(const TreeEntry& entry, GroupReport report) {
     const std::scoped_lock lock(mutex_);
+    const std::string file = destination_ + entry.relative_path;
+    if (is_misdirected(entry, report)) {
+      progress_.print_above([&] { print_problems(report.problems, file); });
+      if (entry.relative_path.empty())
+        return make_error(EEXIST, "{} is in the way; no file was copied", file);
+      print_diagnostic(fmt::format("{}: its contents are copied to no node", file));
+      skipped_directories_.push_back(entry.relative_path + '/');
+      confirming_sets_.insert("");
+      return {};
+    }
     const std::string nodes = report.get_members("ok");
     // A node that lacks the directory is no member, so only a smaller set shows it.
     if (confirming_sets_.insert(nodes).second) {
@@ -134,7 +159,6 @@ class TreeCopy {
     std::erase_if(report.problems, [this](const Problem& problem) {
       return !printed_problems_.emplace(problem.members, problem.error_name).second;
     });
-    const std::string file = destination_ + entry.relative_path;
     if (!report.problems.empty()) progress_.print_above([&] { print_problems(report.problems, file); });
     return nodes.empty() ? make_error(EIO, "no node confirmed the copy to {}", file) : Status();
   }
@@ -146,6 +170,7 @@ class TreeCopy {
   CopyProgress progress_;
   std::mutex mutex_;
   std::set<std::string> confirming_sets_;
+  std::vector<std::string> skipped_directories_;                    // Each relative path ends with a slash.
   std::set<std::pair<std::string, std::string>> printed_problems_;  // Their members and error names.
 };
 
@@ -173,6 +198,8 @@ Result<ExitStatus> copy_tree(client::Session& session, const CopyArguments& argu
     *upload_path += '/' + escape_literal_path(name);
   } else if (*is_into_directory && !arguments.destination.empty() && session.stat_path(*files_path)) {
     plan.directory_levels.front().clear();  // It may be the root of the export.
+  } else if (!*is_into_directory) {
+    plan.directory_levels.front().front().needs_absence = true;  // A node may have missed the lookup.
   }
   TreeCopy copy(session, destination, *files_path, *upload_path, plan.byte_count);
   Status status;

@@ -1,4 +1,6 @@
 // `tgfs mkdir`, `rmdir`, `rm`, `mv` and `chmod`: change a name on every node.
+#include <sys/stat.h>
+
 #include <filesystem>
 
 #include "tgfs/file_tools/display.h"
@@ -20,12 +22,15 @@ struct NameArguments {
 };
 
 Result<ExitStatus> change_file(client::Session& session, const Selection& selection, const std::string& file,
-                               const NameChange& change) {
+                               NameChange change) {
   if (client_protocol::is_named_group_path(file))
     return session.change_name(file, change).status.map([] { return ExitStatus::kComplete; });
   // A path's `.` is skipped, so this would remove the directory instead of its contents.
-  if (change.action == NameAction::kRemoveTree && (file.ends_with("/.") || file.ends_with("/./")))
+  if (change.action == NameAction::kRemoveTree &&
+      file.substr(0, file.find_last_not_of('/') + 1).ends_with("/."))
     return make_error(EINVAL, "{}: a path that ends with '.' cannot be removed", file);
+  change.needs_directory = file.ends_with('/') && change.action != NameAction::kMakeDirectory &&
+                           change.action != NameAction::kSetPermissions;
   const Result<std::string> path = build_group_path(selection, file);
   if (!path) return forward_error(path);
   Result<GroupReport> report = change_names(session, *path, file, change);
@@ -75,10 +80,13 @@ Result<ExitStatus> run_rm(client::Session& session, const NameArguments& argumen
 
 Result<ExitStatus> run_chmod(client::Session& session, const NameArguments& arguments) {
   return parse_file_mode(arguments.mode).and_then([&](const ModeChange& mode) {
+    constexpr size_t kMaxShortModeSize = 4;  // As with GNU chmod, only a longer octal mode clears these bits.
+    const uint32_t id_bits = arguments.mode.size() <= kMaxShortModeSize ? S_ISUID | S_ISGID : 0;
     return change_files(session, arguments,
                         {.action = NameAction::kSetPermissions,
                          .permissions = mode.set_bits,
-                         .kept_permissions = mode.kept_bits});
+                         .kept_permissions = mode.kept_bits,
+                         .kept_directory_permissions = id_bits});
   });
 }
 
@@ -94,7 +102,8 @@ Result<ExitStatus> run_mv(client::Session& session, const NameArguments& argumen
     const std::filesystem::path path = *source;
     *destination += '/' + (path.has_filename() ? path : path.parent_path()).filename().string();
   }
-  return client_protocol::make_rename(*source, *destination).and_then([&](const NameChange& change) {
+  return client_protocol::make_rename(*source, *destination).and_then([&](NameChange change) {
+    change.has_tool_checks = true;
     return change_file(session, arguments.selection, file, change);
   });
 }

@@ -31,7 +31,9 @@ InodePointer InodeTable::get_inode(fuse_ino_t id) {
 }
 
 InodePointer InodeTable::add_lookup(const InodePointer& parent, std::string path, const FileStatus& status) {
-  const auto found = is_directory(status) ? directories_.find(path) : directories_.end();
+  auto found = is_directory(status) ? directories_.find(path) : directories_.end();
+  if (found != directories_.end() && is_replaced(*inodes_.at(found->second), status))
+    directories_.erase(std::exchange(found, directories_.end()));
   const fuse_ino_t id = found != directories_.end() ? found->second : ++last_id_;
   if (!contains(id)) {
     if (memory_.size() > eviction_byte_count_) evict_inodes();
@@ -122,6 +124,16 @@ void InodeTable::evict_inodes() {
     add_if_unused(parent_id);
   }
   eviction_byte_count_ = std::max(memory_.size() + step_bytes, max_byte_count_);
+}
+
+std::optional<uint64_t> find_inode_number(const Inode& inode) {
+  return inode.status.version && !inode.is_predicted ? std::optional(inode.status.version->inode_number)
+                                                     : std::nullopt;
+}
+
+bool is_replaced(const Inode& inode, const FileStatus& status) {
+  const std::optional<uint64_t> number = find_inode_number(inode);
+  return number && status.version && *number != status.version->inode_number;
 }
 
 mode_t get_file_format(FileType type) {

@@ -39,8 +39,8 @@ struct Inode {
   std::string get_child_path(std::string_view name) const { return fmt::format("{}/{}", path, name); }
 };
 
-// A directory keeps its inode. A file gets a new one at each lookup, because the kernel serializes the writes
-// on an inode, and one tool's slow write must not block another's.
+// A directory keeps its inode, until another real one takes its path. A file gets a new one at each lookup,
+// because the kernel serializes the writes on an inode, and one tool's slow write must not block another's.
 //
 // The kernel keeps unused inodes until it needs the memory, and no notification evicts them safely (see
 // journal/memory-budgets.md). So the table evicts those to which it has the only pointer. A request for one
@@ -78,6 +78,12 @@ class InodeTable {
 
 inline bool is_directory(const FileStatus& status) { return status.attributes.type == FileType::kDirectory; }
 inline bool is_generated_file(const FileStatus& status) { return !is_directory(status) && !status.size; }
+
+// Returns the number of the single real file or directory that `inode` stands for.
+std::optional<uint64_t> find_inode_number(const Inode& inode);
+// Whether `status` is that of another real file or directory, which has taken the path of `inode`. The lookup
+// of an export's root asks no node, so that root follows its path.
+bool is_replaced(const Inode& inode, const FileStatus& status);
 
 // Returns the file type bits of `st_mode`.
 mode_t get_file_format(FileType type);

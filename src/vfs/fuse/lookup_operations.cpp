@@ -25,6 +25,31 @@ std::string escape_link_target(const std::string& target) {
   return absl::StrReplaceAll('/' + target, {{"/@", "/@@"}}).substr(1);
 }
 
+// A walk can start at an open or entered directory, whose path may have gone to another one. Returns the
+// callback for the lookup in it, which runs beside a stat of the directory.
+Callback<PathStatus> check_parent(MountState& state, const InodePointer& parent,
+                                  Callback<PathStatus> on_done) {
+  if (!find_inode_number(*parent) || (parent->open_count == 0 && parent->retention != Retention::kEntered))
+    return on_done;
+  struct Results {
+    std::optional<Result<PathStatus>> child;
+    std::optional<bool> is_stale;
+  };
+  const auto results = std::make_shared<Results>();
+  const auto finish = [results, on_done = std::move(on_done)] {
+    if (results->child && results->is_stale)
+      on_done(*results->is_stale ? make_error(ESTALE, "") : *results->child);
+  };
+  state.file_system.stat_path(get_lookup_path(parent->path), [=](const Result<PathStatus>& status) {
+    results->is_stale = status && is_replaced(*parent, *status);
+    finish();
+  });
+  return [=](Result<PathStatus> status) {
+    results->child = std::move(status);
+    finish();
+  };
+}
+
 void look_up_entry(fuse_req_t request, const InodePointer& parent, const char* name) {
   MountState& state = get_state(request);
   const std::string path = parent->get_child_path(name);
@@ -40,7 +65,7 @@ void look_up_entry(fuse_req_t request, const InodePointer& parent, const char* n
     if (const auto live_state = weak_state.lock()) live_state->walk_timer.add_lookup(thread, path, start);
     reply(status);
   };
-  state.file_system.look_up_path(get_lookup_path(path), record_and_reply);
+  state.file_system.look_up_path(get_lookup_path(path), check_parent(state, parent, record_and_reply));
 }
 
 void forget_inode(fuse_req_t request, fuse_ino_t id, uint64_t lookup_count) {
@@ -94,7 +119,8 @@ void get_attributes(fuse_req_t request, const InodePointer& inode, fuse_file_inf
                           [request, inode] { reply_path_attributes(request, inode); });
   state.file_system.stat_path(get_lookup_path(inode->path), [=](Result<PathStatus> status) {
     // After ESTALE, the kernel looks the path up again.
-    if (status && status->attributes.type != inode->status.attributes.type) status = make_error(ESTALE, "");
+    if (status && (status->attributes.type != inode->status.attributes.type || is_replaced(*inode, *status)))
+      status = make_error(ESTALE, "");
     if (status) inode->status = static_cast<const FileStatus&>(*status);
     const bool is_removed = !status && (status.error().code == ENOENT || status.error().code == ESTALE);
     reply(status || (is_removed && outlasts_removal) ? Status() : forward_error(status));

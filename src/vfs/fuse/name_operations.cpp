@@ -1,4 +1,6 @@
 // mkdir, symlink, rmdir, unlink and rename.
+#include <absl/strings/str_replace.h>
+
 #include <cstdio>
 
 #include "base/common/event_log.h"
@@ -8,8 +10,9 @@ namespace tgfs::fuse {
 namespace {
 
 // `on_changed` answers the request.
-void change_name(fuse_req_t request, const std::string& path, const NameChange& change,
+void change_name(fuse_req_t request, const Inode& parent, const std::string& path, NameChange change,
                  const std::function<void()>& on_changed) {
+  change.expected_directory_number = find_inode_number(parent);
   const Callback<void> reply = make_callback<void>(request, OnInterrupt::kContinue, on_changed);
   get_state(request).file_system.change_name(path, change, fuse_req_ctx(request)->pid,
                                              [reply](Status status) {
@@ -45,7 +48,7 @@ bool allow_removal(fuse_req_t request, const std::string& path) {
 // A group shows a directory that any member has, so the others get it as a parent.
 void make_directory(fuse_req_t request, const InodePointer& parent, const char* name, mode_t mode) {
   const std::string path = parent->get_child_path(name);
-  change_name(request, path,
+  change_name(request, *parent, path,
               {.action = NameAction::kMakeDirectory,
                .permissions = mode & ALLPERMS,
                .makes_parents = has_selector(path)},
@@ -54,17 +57,23 @@ void make_directory(fuse_req_t request, const InodePointer& parent, const char* 
               });
 }
 
+// The inverse of what readlink shows.
+std::string unescape_link_target(const std::string& target) {
+  return absl::StrReplaceAll('/' + target, {{"/@@", "/@"}}).substr(1);
+}
+
 void make_link(fuse_req_t request, const InodePointer& parent, const char* name, const char* target) {
   const std::string path = parent->get_child_path(name);
-  change_name(request, path, {.action = NameAction::kMakeLink, .link_target = target}, [=] {
-    reply_entry(request, parent, path, {{{FileType::kLink, false}}});
-  });
+  change_name(request, *parent, path,
+              {.action = NameAction::kMakeLink, .link_target = unescape_link_target(target)}, [=] {
+                reply_entry(request, parent, path, {{{FileType::kLink, false}}});
+              });
 }
 
 void remove_directory(fuse_req_t request, const InodePointer& parent, const char* name) {
   const std::string path = parent->get_child_path(name);
   if (const Status status = check_listed_member(path); !status) return reply_status(request, status);
-  change_name(request, path, {.action = NameAction::kRemoveDirectory}, [=] {
+  change_name(request, *parent, path, {.action = NameAction::kRemoveDirectory}, [=] {
     get_state(request).inodes.unlink_directory(path);
     fuse_reply_err(request, 0);
   });
@@ -73,7 +82,8 @@ void remove_directory(fuse_req_t request, const InodePointer& parent, const char
 void unlink_file(fuse_req_t request, const InodePointer& parent, const char* name) {
   const std::string path = parent->get_child_path(name);
   if (allow_removal(request, path))
-    change_name(request, path, {.action = NameAction::kUnlink}, [request] { fuse_reply_err(request, 0); });
+    change_name(request, *parent, path, {.action = NameAction::kUnlink},
+                [request] { fuse_reply_err(request, 0); });
 }
 
 void rename_entry(fuse_req_t request, const InodePointer& parent, const char* name, fuse_ino_t new_parent_id,
@@ -91,7 +101,8 @@ void rename_entry(fuse_req_t request, const InodePointer& parent, const char* na
   }
   if (!allow_removal(request, source) || !allow_removal(request, destination)) return;
   change->may_replace = flags == 0;
-  change_name(request, source, *change, [=] {
+  change->has_tool_checks = has_selector(source);  // A group shows mv no link and no inode number.
+  change_name(request, *parent, source, *change, [=] {
     get_state(request).inodes.rename_inodes(source, destination, new_parent);
     fuse_reply_err(request, 0);
   });

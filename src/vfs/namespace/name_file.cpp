@@ -1,5 +1,7 @@
 #include "vfs/namespace/name_file.h"
 
+#include <unistd.h>
+
 #include "base/common/event_log.h"
 #include "base/common/name_change.h"
 #include "vfs/namespace/subtree.h"
@@ -9,10 +11,11 @@ namespace {
 
 using Phase = NameCommand::Phase;
 
-// A change of a group has up to three round trips, and only the last can have an effect:
+// A change of a group has these round trips, and only the third can have an effect:
 // 1. Has any member something to do? Otherwise the call fails as it does on one node.
 // 2. Only on the mount, and if some members have not: is that the only cause?
 // 3. The change, or else its cancellation, whose report has no `ok` member.
+// 4. Has any member made it? Otherwise another caller was first, and the call fails as on one node.
 class NameFile final : public OpenFile {
  public:
   NameFile(ScopedGroup group, MemberFileTraits traits)
@@ -27,6 +30,8 @@ class NameFile final : public OpenFile {
     Result<NameChange> change = decode_value<NameChange>(data);
     if (!change) return on_done(forward_error(change));
     change_ = std::move(*change);
+    if (traits_.is_group && ::getentropy(&change_id_, sizeof change_id_) != 0)
+      return on_done(make_system_error("getentropy"));
     on_done_ = std::move(on_done);
     deadline_ = Clock::now() + get_timeout();
     needs_every_member_ = change_.is_on_mount && traits_.is_group && !traits_.has_explicit_quorum;
@@ -50,17 +55,25 @@ class NameFile final : public OpenFile {
  private:
   Duration get_timeout() const { return group_.get_service().get_timeout(group_.get_handle()); }
 
-  // A check takes at most half of the remaining time.
-  void send_command(Phase phase, bool accepts_no_work, std::function<void(const Report&)> on_report) {
+  // A check or an audit takes at most half of the remaining time.
+  void write_command(Phase phase, bool accepts_no_work, Callback<Report> on_report) {
     const Duration remaining = std::max(deadline_.value_or(TimePoint()) - Clock::now(), Duration());
     GroupService& service = group_.get_service();
-    service.set_write_wait(group_.get_handle(),
-                           get_timeout() - (phase == Phase::kCheck ? remaining / 2 : remaining));
+    service.set_write_wait(
+        group_.get_handle(),
+        get_timeout() - (phase == Phase::kCheck || phase == Phase::kAudit ? remaining / 2 : remaining));
     service.write_group(
-        group_.get_handle(), {.data = encode_value(NameCommand{change_, phase, accepts_no_work})},
+        group_.get_handle(), {.data = encode_value(NameCommand{change_, phase, accepts_no_work, change_id_})},
         [this, self = shared_from_this(), on_report = std::move(on_report)](const Result<Report>& report) {
-          report ? on_report(*report) : end_write(forward_error(report));
+          on_report(report);
         });
+  }
+
+  void send_command(Phase phase, bool accepts_no_work, std::function<void(const Report&)> on_report) {
+    write_command(phase, accepts_no_work,
+                  [this, on_report = std::move(on_report)](const Result<Report>& report) {
+                    report ? on_report(*report) : end_write(forward_error(report));
+                  });
   }
 
   // `rm -f` and `mkdir -p` ignore the error of a member with nothing to do, so it must not hide another's.
@@ -74,8 +87,19 @@ class NameFile final : public OpenFile {
   }
 
   void send_last_command(Phase phase, bool accepts_no_work) {
-    send_command(phase, accepts_no_work,
-                 [this, phase](const Report& report) { finish_change(report, phase == Phase::kApply); });
+    send_command(phase, accepts_no_work, [this, phase](const Report& report) {
+      const bool needs_audit = phase == Phase::kApply && report.is_complete() && traits_.is_group &&
+                               !change_.may_be_needless && change_.action != NameAction::kSetPermissions;
+      needs_audit ? audit_change(report) : finish_change(report, phase == Phase::kApply);
+    });
+  }
+
+  // The change has succeeded unless every member says that it had nothing to do.
+  void audit_change(const Report& report) {
+    write_command(Phase::kAudit, false, [this, report](const Result<Report>& audit) {
+      if (!audit || !audit->is_complete()) return finish_change(report, true);
+      send_last_command(Phase::kCancel, false);
+    });
   }
 
   void finish_change(const Report& report, bool may_have_effect) {
@@ -101,6 +125,7 @@ class NameFile final : public OpenFile {
   ScopedGroup group_;
   const MemberFileTraits traits_;
   NameChange change_;
+  uint64_t change_id_ = 0;  // See NameCommand::group_change_id.
   Callback<void> on_done_;
   std::optional<TimePoint> deadline_;  // Set from the write on.
   bool needs_every_member_ = false;

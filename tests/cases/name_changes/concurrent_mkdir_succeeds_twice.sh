@@ -2,7 +2,6 @@
 # shellcheck disable=SC2015
 # Two scripts run `tgfs mkdir` of one lock directory on one node at the same time. A member that already has the
 # directory is `ok` unless all are so, so exactly one command may succeed. With trigger=0 they run one after the other.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir export
@@ -15,4 +14,4 @@ for round in {1..200}; do
   wait
   if has_lines 2 "owners$round"; then double_count=$((double_count + 1)); fi
 done
-check_known_issue expect_equal 'rounds of 200 in which both commands exited with 0' 0 $double_count
+expect_equal 'rounds of 200 in which both commands exited with 0' 0 $double_count

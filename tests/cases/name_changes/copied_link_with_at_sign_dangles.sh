@@ -3,7 +3,6 @@
 # `@`, as npm's node_modules do. If cp succeeds, the copy's link must lead to the same content on the node. With
 # trigger=0 the name has no `@`.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 name=$( ((trigger)) && echo @scope || echo scope)
@@ -13,4 +12,4 @@ ln -s "../$name/tool" export/modules/bin/tool
 start_mounted_session --simulate 1 --export "data=$PWD/export:rw"
 run_command cp -a mnt/nodes/sim0/files/data/modules mnt/nodes/sim0/files/data/copy
 ((exit_status == 0)) || exit 0
-check_known_issue expect_equal "content of the link to $(readlink export/copy/bin/tool)" program "$(cat export/copy/bin/tool 2>&1)"
+expect_equal "content of the link to $(readlink export/copy/bin/tool)" program "$(cat export/copy/bin/tool 2>&1)"

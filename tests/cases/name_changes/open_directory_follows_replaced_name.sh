@@ -4,7 +4,6 @@
 # its file across a rename, and open directories stay valid. ESTALE is correct too. With trigger=0 the renames go
 # through the descriptor's mount path.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p export/{output,output.new}
@@ -23,5 +22,5 @@ for name in names:
     with contextlib.suppress(OSError):
         os.unlink(name, dir_fd=directory)
 END
-check_known_issue expect_status 0
-check_known_issue expect_equal "the new directory's file" new "$(cat export/output/result 2>&1)"
+expect_status 0
+expect_equal "the new directory's file" new "$(cat export/output/result 2>&1)"

@@ -4,7 +4,6 @@
 # pauses. bindfs stands for a network file system. With trigger=0 only one node removes.
 # user: root
 # packages: bindfs
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir storage remote
@@ -25,4 +24,4 @@ for round in {1..100}; do
   cat storage/result >> saved_results
   tgfs rm -w "$( ((trigger)) && echo all || echo sim0)" data/result
 done
-check_known_issue expect_equal 'results that were deleted unsaved' 0 $(($(tail -1 saved_results) - 100))
+expect_equal 'results that were deleted unsaved' 0 $(($(tail -1 saved_results) - 100))

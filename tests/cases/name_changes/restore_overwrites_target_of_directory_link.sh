@@ -3,7 +3,6 @@
 # writes step2 and points `latest` to it. The restore with `tgfs cp -r` must not overwrite step2, which the backup does
 # not have. cp refuses to put a directory over a link, and replacing the link is correct too. With trigger=0 `latest`
 # keeps its target.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p export/run/step1
@@ -16,4 +15,4 @@ mkdir export/run/step2
 echo 'state of step 2' > export/run/step2/checkpoint
 if ((trigger)); then ln -sfn step2 export/run/latest; fi
 run_tgfs cp -r backup/sim0/run data/
-check_known_issue expect_equal "step2 after exit status $exit_status" 'state of step 2' "$(< export/run/step2/checkpoint)"
+expect_equal "step2 after exit status $exit_status" 'state of step 2' "$(< export/run/step2/checkpoint)"

@@ -4,7 +4,6 @@
 # daemon fails or pauses. bindfs stands for a network file system. With trigger=0 only one node renames.
 # user: root
 # packages: bindfs
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir storage remote
@@ -30,4 +29,4 @@ for round in {1..150}; do
 done
 touch is_done
 wait $job_pid
-check_known_issue expect_equal "lines in all logs after $complete_count rotations with exit status 0" "$(< line_count)" "$(cat storage/log* | wc -l)"
+expect_equal "lines in all logs after $complete_count rotations with exit status 0" "$(< line_count)" "$(cat storage/log* | wc -l)"

@@ -2,7 +2,6 @@
 # `tgfs cp -r` updates the symbolic link `current`, while a reader on each node resolves it. As `tgfs cp` replaces each
 # file atomically, the reader must always find the old or the new link. With trigger=0 the link's target does not
 # change.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0,1} release/v{0,1}
@@ -23,4 +22,4 @@ for round in {1..40}; do
 done
 touch is_done
 wait $reader_pid
-check_known_issue expect_equal 'lookups that found no link' 0 "$(< absence_count)"
+expect_equal 'lookups that found no link' 0 "$(< absence_count)"
