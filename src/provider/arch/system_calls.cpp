@@ -30,22 +30,6 @@ uint64_t find_restarted_sleep(uint64_t first_argument) {
   return first_argument < kMinAddress ? SYS_clock_nanosleep : SYS_nanosleep;
 }
 
-bool may_use_restart_call(uint64_t system_call) {
-#ifdef SYS_poll
-  if (system_call == SYS_poll) return true;
-#endif
-  return system_call == SYS_clock_nanosleep || system_call == SYS_futex || system_call == SYS_nanosleep ||
-         system_call == SYS_restart_syscall;
-}
-
-bool is_restarted_exactly(uint64_t system_call) {
-#ifdef SYS_pause
-  if (system_call == SYS_pause || system_call == SYS_select) return true;
-#endif
-  return may_use_restart_call(system_call) || system_call == SYS_ppoll || system_call == SYS_pselect6 ||
-         system_call == SYS_rt_sigsuspend || system_call == SYS_wait4 || system_call == SYS_waitid;
-}
-
 std::vector<size_t> get_descriptor_arguments(uint64_t system_call) {
   switch (system_call) {
     case SYS_read:

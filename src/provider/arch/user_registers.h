@@ -1,6 +1,7 @@
 // A thread's registers as ptrace and /proc present them.
 #pragma once
 
+#include <sys/procfs.h>
 #include <sys/types.h>
 #include <sys/ucontext.h>
 #include <sys/user.h>
@@ -24,6 +25,9 @@ struct UserRegisters {
   uint64_t thread_pointer;
 };
 
+// The content of NT_PRFPREG.
+using FloatingPointState = elf_fpregset_t;
+
 struct NamedRegister {
   std::string_view name;
   uint64_t value = 0;
@@ -43,7 +47,8 @@ std::vector<NamedRegister> name_registers(const Registers& registers, std::optio
 std::optional<UserRegisters> read_user_registers(pid_t thread_id);
 // Two words for each 128-bit register, and then one digest of all other data registers.
 using VectorRegisters = std::array<uint64_t, 2 * kVectorRegisterCount + 1>;
-std::optional<VectorRegisters> read_vector_registers(pid_t thread_id);
+std::optional<FloatingPointState> read_floating_point_state(pid_t thread_id);
+VectorRegisters read_vector_registers(pid_t thread_id, const FloatingPointState& registers);
 
 struct SystemCall {
   uint64_t number = 0;

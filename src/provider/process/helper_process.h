@@ -6,7 +6,7 @@
 namespace tgfs::process {
 
 // Runs `function` in a child process, which no signal to this process or its group stops, and waits for its
-// exit. The child shares the memory and the descriptors, and takes over the calling thread's name and
+// exit. Continues it after each stop. The child shares the memory and the descriptors, and takes over the calling thread's name and
 // thread-local variables. It starts with all signals blocked, and gets `parent_death_signal`
 // when the calling thread exits.
 // SIGKILL can end it at any instruction, and it must not wait for a paused parent: it may take no mutex,

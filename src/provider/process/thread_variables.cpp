@@ -2,7 +2,6 @@
 
 #include <sys/syscall.h>
 
-#include "provider/arch/system_calls.h"
 #include "provider/symbols/thread_storage.h"
 
 namespace tgfs::process {
@@ -10,7 +9,9 @@ namespace {
 
 constexpr int kMaxCaptureCount = 8;
 
-// Needs no stop. glibc registers a list that is inside the thread's descriptor. On x86-64, the thread pointer
+}  // namespace
+
+// glibc registers a list that is inside the thread's descriptor. On x86-64, the thread pointer
 // is the address of that descriptor, whose first and third words point to it. Elsewhere, this check fails.
 std::optional<uint64_t> find_thread_pointer(unwind::Memory& memory, pid_t thread_id) {
   constexpr uint64_t kListOffset = arch::kPthreadThreadIdOffset + 16;
@@ -22,43 +23,6 @@ std::optional<uint64_t> find_thread_pointer(unwind::Memory& memory, pid_t thread
   return words && (*words)[0] == descriptor && (*words)[2] == descriptor ? std::optional(descriptor)
                                                                          : std::nullopt;
 }
-
-// Whether the call has neither a timeout nor a partial result, so that it may start again.
-bool can_start_again(const Process& process, uint64_t system_call, const unwind::Registers& registers) {
-  const auto get_argument = [&](size_t index) {
-    return registers[arch::kArgumentRegisters[index]].value_or(0);
-  };
-  switch (system_call) {
-#ifdef SYS_epoll_wait
-    case SYS_epoll_wait:
-#endif
-    case SYS_epoll_pwait:
-      return static_cast<int>(get_argument(3)) < 0;
-    case SYS_rt_sigtimedwait:
-      return get_argument(2) == 0;
-    case SYS_read:
-    case SYS_readv: {
-      const std::string file = process.read_link(fmt::format("fd/{}", static_cast<int>(get_argument(0))));
-      return file.starts_with("pipe:") || file == "anon_inode:[eventfd]";
-    }
-    default:
-      return false;
-  }
-}
-
-bool is_interrupt_harmless(const Process& process, const ThreadSnapshot& snapshot) {
-  const auto system_call = snapshot.blocked_context.value_or(BlockedContext()).system_call;
-  if (!arch::kCanAlwaysCompleteCalls || !system_call) return false;
-  if (!arch::is_restarted_exactly(*system_call))
-    return can_start_again(process, *system_call, snapshot.registers);
-  // Under a seccomp filter, the tracer starts a timed sleep again from its beginning.
-  const bool has_no_timeout =
-      *system_call == SYS_futex && snapshot.registers[arch::kArgumentRegisters[3]] == 0;
-  return has_no_timeout || !arch::may_use_restart_call(*system_call) ||
-         !read_thread_status(process, snapshot.thread_id).value_or(ThreadStatus()).has_seccomp_filter;
-}
-
-}  // namespace
 
 std::string read_program_path(const Process& process) {
   const std::string path = process.read_link("exe");
@@ -133,9 +97,9 @@ Status ThreadVariables::examine_frames(QueryContext& queries,
 
 bool ThreadVariables::request_all_registers() {
   if (!thread_ || thread_->snapshot.thread_pointer || interrupts_sleep_) return false;
-  interrupts_sleep_ = is_interrupt_harmless(*read_.process, thread_->snapshot);
-  if (interrupts_sleep_) discard_capture();
-  return interrupts_sleep_;
+  interrupts_sleep_ = true;
+  discard_capture();
+  return true;
 }
 
 Status ThreadVariables::capture_thread(QueryContext& queries) {
@@ -147,7 +111,6 @@ Status ThreadVariables::capture_thread(QueryContext& queries) {
   auto threads = capture_threads(address_space_, ThreadSelection::kMain, hook,
                                  {.thread_id = read_.thread.id,
                                   .keeps_registers = true,
-                                  .awaits_wakeup = interrupts_sleep_,
                                   .interrupts_sleep = interrupts_sleep_,
                                   .deadline = queries.get_times().deadline});
   address_space_.set_file_rule_source(nullptr);

@@ -9,6 +9,9 @@ namespace tgfs::process {
 
 std::string read_program_path(const Process& process);
 
+// Needs no stop, but works only on x86-64.
+std::optional<uint64_t> find_thread_pointer(unwind::Memory& memory, pid_t thread_id);
+
 // `thread_pointer` is known only for a thread that was stopped. The result refers to `address_space`.
 symbols::VariableBinder make_binder(AddressSpace& address_space, pid_t thread_id,
                                     std::optional<uint64_t> thread_pointer = {});
@@ -41,8 +44,8 @@ class ThreadVariables {
     return thread_ ? thread_->snapshot.thread_pointer : std::nullopt;
   }
   void discard_capture() { thread_.reset(); }
-  // Linux shows few registers of a sleeping thread. If an interrupt cannot change its system call, makes the
-  // next capture interrupt it, and returns true.
+  // Linux shows few registers of a sleeping thread. Returns true if the next capture may have more: it
+  // interrupts the thread if its system call is proven to restart.
   bool request_all_registers();
 
  private:

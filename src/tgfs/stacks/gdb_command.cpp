@@ -6,6 +6,7 @@
 
 #include "base/common/core_format.h"
 #include "base/common/file_descriptor.h"
+#include "base/common/lines.h"
 #include "base/common/text.h"
 #include "tgfs/command/progress_line.h"
 #include "tgfs/stacks/job_selection.h"
@@ -60,21 +61,26 @@ Status download_core(client::Session& session, const std::string& path, const Fi
   }
 }
 
-// Returns an empty string if the file has no such note.
-std::string read_program_path(const FileDescriptor& core) {
+// Returns the content of one of the notes of tgfs, which come first, or an empty string.
+std::string read_core_note(const FileDescriptor& core, uint32_t type) {
+  constexpr size_t kOwnerBytes = 8;
   const auto read_at = [&](auto& value, uint64_t offset) {
     return pread(core.get(), &value, sizeof value, static_cast<off_t>(offset)) > 0;
   };
   Elf64_Phdr segment{};
+  if (!read_at(segment, sizeof(Elf64_Ehdr))) return "";
   struct {
     Elf64_Nhdr header;
-    std::array<char, 8> owner;
-    std::array<char, PATH_MAX> path;
+    std::array<char, kOwnerBytes> owner;
+    std::array<char, PATH_MAX> content;
   } note{};
-  const bool has_note = read_at(segment, sizeof(Elf64_Ehdr)) && read_at(note, segment.p_offset) &&
-                        note.header.n_type == kProgramNoteType;
-  return has_note ? std::string(note.path.data(), std::min<size_t>(note.header.n_descsz, note.path.size()))
-                  : "";
+  for (uint64_t offset = segment.p_offset;
+       read_at(note, offset) && std::string_view(note.owner.data(), kProgramNoteOwner.size()) == kProgramNoteOwner;
+       offset += sizeof note.header + kOwnerBytes + (uint64_t{note.header.n_descsz} + 3) / 4 * 4) {
+    if (note.header.n_type == type)
+      return {note.content.data(), std::min<size_t>(note.header.n_descsz, note.content.size())};
+  }
+  return "";
 }
 
 Result<ExitStatus> save_core(client::Session& session, const std::string& session_directory,
@@ -110,7 +116,10 @@ Result<ExitStatus> run_gdb(const CommandContext& context, Arguments& arguments) 
     if (!arguments.output_path.empty()) unlink(arguments.output_path.c_str());
     return saved;
   }
-  const std::string program = arguments.program.empty() ? read_program_path(*core) : arguments.program;
+  const std::string program = arguments.program.empty() ? read_core_note(*core, kProgramNoteType) : arguments.program;
+  if (const std::string registers = read_core_note(*core, kUnknownRegistersNoteType); !registers.empty())
+    print_diagnostic(fmt::format("these threads did not stop, so gdb shows wrong values for these registers:\n{}",
+                                 trim_text(registers)));
   if (access(program.c_str(), R_OK) != 0)
     print_diagnostic(fmt::format("this host lacks the rank's program {}; name a copy with --program",
                                  quote_json(program)));

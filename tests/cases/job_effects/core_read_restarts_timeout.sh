@@ -1,6 +1,5 @@
 #!/bin/bash
 # A rank waits in epoll_wait with a timeout of 6 s. A read of `core` after 4 s must not make the call late.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g << 'END'
@@ -20,4 +19,4 @@ start_job 1 ./program > elapsed_ms
 sleep 4
 run_command bash -c "tgfs read jobs/job/0/$( ((trigger)) && echo core || echo stack) > content"
 wait_until test -s elapsed_ms
-check_known_issue expect_at_most 'duration of epoll_wait in ms' 7500 "$(< elapsed_ms)"
+expect_at_most 'duration of epoll_wait in ms' 7500 "$(< elapsed_ms)"

@@ -1,7 +1,6 @@
 #!/bin/bash
 # A thread is blocked in a write of 1 MiB to a pipe. Another thread has meanwhile redirected that descriptor to a new
 # log with dup2, which does not affect the call. A read of `core` must not change where the bytes go.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g << 'END'
@@ -32,4 +31,4 @@ wait_until test -e ready
 if ((trigger)); then run_command bash -c 'tgfs read jobs/job/0/core > core'; fi
 touch may_drain
 wait_until test -s program.log
-check_known_issue expect_equal 'byte counts' 'written 1048576, in the pipe 1048576, in the log 0' "$(< program.log)"
+expect_equal 'byte counts' 'written 1048576, in the pipe 1048576, in the log 0' "$(< program.log)"

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Three threads are blocked: in recvmsg with MSG_WAITALL and a control buffer, in recv with SO_RCVLOWAT, and in an
 # io_uring_enter that submits one request and waits for it. A read of `core` must end none of these calls.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g << 'END'
@@ -49,4 +48,4 @@ start_session
 wait_until_idle
 run_command bash -c "tgfs read jobs/job/0/$( ((trigger)) && echo core || echo thread_stacks) > content"
 sleep 0.5
-check_known_issue expect_equal 'ended calls' '' "$(< program.log)"
+expect_equal 'ended calls' '' "$(< program.log)"

@@ -1,7 +1,6 @@
 #!/bin/bash
 # A rank is blocked in a write of 1 MiB to a pipe, and a read of `core` leaves tgfs-tracer to complete it. The tracer is
 # then killed. The rank continues after a short count, as usual, and its reader must get each byte once.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g << 'END'
@@ -31,4 +30,4 @@ if ((trigger && tracer_pid != 0)); then kill -KILL "$tracer_pid"; fi
 sleep 0.2
 touch may_drain
 wait_until test -s received_count
-check_known_issue expect_equal 'received bytes' 1048576 "$(< received_count)"
+expect_equal 'received bytes' 1048576 "$(< received_count)"

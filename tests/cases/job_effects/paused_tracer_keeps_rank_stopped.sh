@@ -1,7 +1,6 @@
 #!/bin/bash
 # A read of `core` has left tgfs-tracer to complete a rank's blocked write. That helper is paused, while its node server
 # runs. When the pipe is drained, the rank must go on: no thread stays stopped after a read.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g << 'END'
@@ -21,4 +20,4 @@ tracer_pid=$(awk '$1 == "TracerPid:" {print $2}' "/proc/${rank_pids[0]}/status")
 if ((trigger && tracer_pid != 0)); then kill -STOP "$tracer_pid"; fi
 touch may_drain
 poll_until 8 test -e has_continued || run_tgfs write jobs/job/0/ctl resume
-poll_until 2 test -e has_continued || check_known_issue fail_case "after 10 s and a \`resume\`, the rank has the state $(get_states "${rank_pids[0]}")"
+poll_until 2 test -e has_continued || fail_case "after 10 s and a \`resume\`, the rank has the state $(get_states "${rank_pids[0]}")"

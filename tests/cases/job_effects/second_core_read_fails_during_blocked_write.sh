@@ -1,7 +1,6 @@
 #!/bin/bash
 # A rank hangs in a write to a full pipe. The first read of `core` interrupts it, and the tracer stays to complete the
 # write. Reads work meanwhile (processes.md, Interrupts), so a second read of `core` must succeed too.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -DTRIGGER="$trigger" << 'END'
@@ -19,5 +18,5 @@ start_session
 wait_until_idle
 for attempt in 1 2; do
   run_command bash -c 'tgfs read jobs/job/0/core > core'
-  check_known_issue expect_status 0
+  expect_status 0
 done

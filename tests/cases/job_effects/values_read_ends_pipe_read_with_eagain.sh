@@ -1,7 +1,6 @@
 #!/bin/bash
 # A rank is blocked in a read of a pipe. Another thread, like a process that shares the pipe, has since set O_NONBLOCK,
 # which does not end a sleeping call. A read of `values/` for a local in a register must not end it either.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O2 << 'END'
@@ -25,4 +24,4 @@ start_session
 wait_until test -e ready
 run_tgfs read "jobs/job/0/$( ((trigger)) && echo values/step || echo variables)"
 sleep 0.5
-check_known_issue expect_equal 'failed calls' '' "$(head -1 program.log)"
+expect_equal 'failed calls' '' "$(head -1 program.log)"

@@ -2,7 +2,6 @@
 # A loop passes its interval as both arguments of nanosleep, which Linux overwrites only after a signal. A read of
 # `values/` for a local in a register interrupts the sleep on purpose. That must not change the program's memory, and so
 # shorten all of its later sleeps. The manual states this only for a sleep that starts at the interrupt.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O2 << 'END'
@@ -22,4 +21,4 @@ wait_until has_lines 1 program.log
 sleep 1
 run_tgfs read "jobs/job/0/$( ((trigger)) && echo values/step || echo variables)"
 wait_until has_lines 2 program.log
-check_known_issue expect_equal 'second sleep' 'step 1: result 0, interval 3000 ms' "$(sed -n 2p program.log)"
+expect_equal 'second sleep' 'step 1: result 0, interval 3000 ms' "$(sed -n 2p program.log)"

@@ -2,7 +2,6 @@
 # An optimized loop keeps a `long double` with the value 2.5 in an x87 register. gdb must show that value from the core
 # of `tgfs gdb`, or none, but not 0.
 # packages: gdb
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 -fno-inline -DREAL="$( ((trigger)) && echo long double || echo double)" << 'END'
@@ -19,5 +18,5 @@ start_session
 # The debug information has the variable at only some instructions of the loop.
 for attempt in {1..10}; do
   run_tgfs gdb job 0 -- -batch -ex 'print residual' -ex 'info registers mxcsr fctrl'
-  check_known_issue expect_output '^\$1 = (2\.5|<(unavailable|optimized out)>)'
+  expect_output '^\$1 = (2\.5|<(unavailable|optimized out)>)'
 done

@@ -2,7 +2,6 @@
 # A rank keeps its state in a shared mapping of a file, as numpy.memmap does, and has written its pages. `tgfs gdb`
 # copies the rank during a stop, so gdb must show that state and a global as of one instant, or not at all.
 # packages: gdb
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -DFLAGS="$( ((trigger)) && echo MAP_SHARED || echo MAP_PRIVATE)" << 'END'
@@ -23,4 +22,4 @@ start_job 1 ./program
 wait_until test -e ready
 start_session
 run_tgfs gdb job 0 -- -batch -ex 'printf "difference: %ld\n", *mapped_step - step'
-check_known_issue expect_output '^difference: (0|-1)$|Cannot access memory'
+expect_output '^difference: (0|-1)$|Cannot access memory'

@@ -2,21 +2,20 @@
 
 #include <elf.h>
 
-#include <cstring>
-
 namespace tgfs::arch {
 
 uint16_t get_elf_machine() { return EM_AARCH64; }
 
-std::vector<CoreNote> make_register_notes(const UserRegisters& registers,
-                                          std::span<const uint64_t> vector_registers) {
-  std::vector<CoreNote> notes{
-      {"LINUX", NT_ARM_TLS, {reinterpret_cast<const char*>(&registers.thread_pointer), sizeof(uint64_t)}}};
-  user_fpsimd_struct state{};
-  if (vector_registers.size_bytes() < sizeof state.vregs) return notes;
-  std::memcpy(state.vregs, vector_registers.data(), sizeof state.vregs);
-  notes.push_back({"CORE", NT_PRFPREG, {reinterpret_cast<const char*>(&state), sizeof state}});
-  return notes;
+std::vector<CoreNote> make_register_notes(const UserRegisters& registers) {
+  return {{"LINUX", NT_ARM_TLS, {reinterpret_cast<const char*>(&registers.thread_pointer), sizeof(uint64_t)}}};
+}
+
+UserRegisters make_user_registers(const Registers& registers, std::optional<uint64_t> system_call,
+                                  uint64_t thread_pointer) {
+  UserRegisters result{{.sp = registers[kSp].value_or(0), .pc = registers[kPc].value_or(0)}, thread_pointer};
+  for (size_t number = kX0; number <= kX30; ++number) result.general.regs[number] = registers[number].value_or(0);
+  if (system_call) result.general.regs[kX8] = *system_call;
+  return result;
 }
 
 }  // namespace tgfs::arch

@@ -116,9 +116,13 @@ std::optional<UserRegisters> read_user_registers(pid_t thread_id) {
   return registers;
 }
 
-std::optional<VectorRegisters> read_vector_registers(pid_t thread_id) {
+std::optional<FloatingPointState> read_floating_point_state(pid_t thread_id) {
   user_fpsimd_struct registers{};
-  if (!read_register_set(thread_id, NT_PRFPREG, registers)) return {};
+  if (!read_register_set(thread_id, NT_PRFPREG, registers)) return std::nullopt;
+  return registers;
+}
+
+VectorRegisters read_vector_registers(pid_t thread_id, const FloatingPointState& registers) {
   VectorRegisters words;
   static_assert(sizeof(words) == sizeof(registers.vregs) + sizeof(uint64_t));
   std::memcpy(words.data(), registers.vregs, sizeof(registers.vregs));

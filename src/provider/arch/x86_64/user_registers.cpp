@@ -79,17 +79,21 @@ std::optional<UserRegisters> read_user_registers(pid_t thread_id) {
   return UserRegisters{registers, registers.fs_base};
 }
 
-std::optional<VectorRegisters> read_vector_registers(pid_t thread_id) {
+std::optional<FloatingPointState> read_floating_point_state(pid_t thread_id) {
   user_fpregs_struct registers{};
   iovec buffer{&registers, sizeof(registers)};
-  if (ptrace(PTRACE_GETREGSET, thread_id, NT_PRFPREG, &buffer) != 0) return {};
+  if (ptrace(PTRACE_GETREGSET, thread_id, NT_PRFPREG, &buffer) != 0) return std::nullopt;
+  return registers;
+}
+
+VectorRegisters read_vector_registers(pid_t thread_id, const FloatingPointState& registers) {
   VectorRegisters words;
   static_assert(sizeof(words) == sizeof(registers.xmm_space) + sizeof(uint64_t));
   std::memcpy(words.data(), registers.xmm_space, sizeof(registers.xmm_space));
   // The state of AVX, AVX-512, AMX and APX follows the legacy area and the header of XSAVE.
   constexpr size_t kExtendedStateOffset = 576;
   std::array<char, 16384> state{};
-  buffer = {state.data(), state.size()};
+  iovec buffer{state.data(), state.size()};
   const size_t size = ptrace(PTRACE_GETREGSET, thread_id, NT_X86_XSTATE, &buffer) == 0 ? buffer.iov_len : 0;
   char* const start = state.data() + kExtendedStateOffset - sizeof(registers.st_space);
   std::memcpy(start, registers.st_space, sizeof(registers.st_space));

@@ -12,7 +12,9 @@
 #include <climits>
 #include <csignal>
 
+#include "provider/arch/system_calls.h"
 #include "provider/process/capture/thread_state.h"
+#include "provider/process/capture/tracee_memory.h"
 
 namespace tgfs::process {
 
@@ -38,24 +40,9 @@ using Data = TransferType::Data;
 
 constexpr int64_t kMaxByteCount = 0x7ffff000;  // Of one call.
 constexpr int64_t kRestartResult = -512;       // -ERESTARTSYS
-constexpr int64_t kContinueResult = -516;      // -ERESTART_RESTARTBLOCK
 constexpr int kCallStopStatus = SIGTRAP | 0x80;
 // Below the red zone, where the kernel would put a signal frame.
 constexpr uint64_t kScratchOffset = 256;
-
-template <typename Value>
-bool read_memory(pid_t thread_id, uint64_t address, std::span<Value> values) {
-  const iovec local{values.data(), values.size_bytes()};
-  const iovec remote{std::bit_cast<void*>(address), local.iov_len};
-  return std::cmp_equal(process_vm_readv(thread_id, &local, 1, &remote, 1, 0), local.iov_len);
-}
-
-template <typename Value>
-bool write_memory(pid_t thread_id, uint64_t address, Value value) {
-  const iovec local{&value, sizeof(value)};
-  const iovec remote{std::bit_cast<void*>(address), sizeof(value)};
-  return process_vm_writev(thread_id, &local, 1, &remote, 1, 0) == sizeof(value);
-}
 
 auto format_descriptor_path(pid_t thread_id, uint64_t descriptor) {
   return format_short_path("/proc/{}/fd/{}", thread_id, static_cast<int>(descriptor));
@@ -123,7 +110,7 @@ template <size_t kFlagsIndex>
 bool waits_for_all_bytes(pid_t thread_id, arch::SystemCall& call) {
   // The kernel has overwritten the capacity of a control buffer.
   msghdr message{};
-  if (call.number == SYS_recvmsg) read_memory(thread_id, call.arguments[1], std::span(&message, 1));
+  if (call.number == SYS_recvmsg) read_tracee_memory(thread_id, call.arguments[1], std::span(&message, 1));
   return (call.arguments[kFlagsIndex] & (MSG_WAITALL | MSG_PEEK | MSG_OOB | MSG_ERRQUEUE)) == MSG_WAITALL &&
          message.msg_control == nullptr && has_socket_type(thread_id, call.arguments[0], SOCK_STREAM);
 }
@@ -213,7 +200,7 @@ std::optional<CallCompletion> CallCompletion::repair_call(pid_t pid, pid_t threa
   }
   // A filter may refuse the restart_syscall with which the kernel continues a timed sleep. A sleep that an
   // interrupt hits has only just begun.
-  const bool repeats_sleep = call->result == kContinueResult && signal_number == 0 &&
+  const bool repeats_sleep = call->result == arch::kContinueResult && signal_number == 0 &&
                              read_tracee_status(thread_id).value_or(ThreadStatus()).has_seccomp_filter;
   // EINTR means that the call has had no effect, except from `close`.
   if (repeats_sleep || (call->result == -EINTR && call->number != SYS_close))
@@ -337,13 +324,13 @@ bool CallCompletion::select_remaining_segments(arch::SystemCall& remainder) {
   uint64_t segment_count = static_cast<uint32_t>(call_.arguments[2]);
   if (type_->data == Data::kMessage) {
     msghdr message{};
-    if (!read_memory(thread_id_, address, std::span(&message, 1))) return false;
+    if (!read_tracee_memory(thread_id_, address, std::span(&message, 1))) return false;
     address = std::bit_cast<uint64_t>(message.msg_iov);
     segment_count = message.msg_iovlen;
   }
   std::array<iovec, IOV_MAX> buffer;
   auto segments = std::span(buffer).first(std::min<uint64_t>(segment_count, buffer.size()));
-  if (!read_memory(thread_id_, address, segments)) return false;
+  if (!read_tracee_memory(thread_id_, address, segments)) return false;
   auto offset = static_cast<uint64_t>(call_.result);
   for (; !segments.empty() && offset >= segments[0].iov_len; address += sizeof(iovec)) {
     offset -= segments[0].iov_len;
@@ -355,7 +342,7 @@ bool CallCompletion::select_remaining_segments(arch::SystemCall& remainder) {
     segments = segments.first(1);
     segments[0] = {static_cast<char*>(segments[0].iov_base) + offset, segments[0].iov_len - offset};
     address = scratch_address + sizeof(msghdr);
-    if (!write_memory(thread_id_, address, segments[0])) return false;
+    if (!write_tracee_value(thread_id_, address, segments[0])) return false;
   }
   requested_count_ = 0;
   for (const iovec& segment : segments) requested_count_ += segment.iov_len;
@@ -366,7 +353,7 @@ bool CallCompletion::select_remaining_segments(arch::SystemCall& remainder) {
   }
   // The name and the control messages have gone with the first bytes.
   remainder.arguments[1] = scratch_address;
-  return write_memory(thread_id_, scratch_address,
+  return write_tracee_value(thread_id_, scratch_address,
                       msghdr{.msg_iov = std::bit_cast<iovec*>(address), .msg_iovlen = segments.size()});
 }
 

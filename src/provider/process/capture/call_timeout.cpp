@@ -3,15 +3,14 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
-#include <sys/uio.h>
 
-#include <bit>
+#include "provider/arch/system_calls.h"
+#include "provider/process/capture/tracee_memory.h"
 
 namespace tgfs::process {
 namespace {
 
 // Headers before Linux 5.11 lack these numbers, which are the same on each architecture.
-constexpr uint64_t kIoUringEnterCall = 426;
 constexpr uint64_t kPidfdOpenCall = 434;
 constexpr uint64_t kPidfdGetfdCall = 438;
 constexpr uint64_t kEpollPwait2Call = 441;
@@ -30,10 +29,7 @@ std::optional<CallTimeout> make_timeout(timespec interval, int64_t result) {
 // All zeros after an error, such as for a null `address`.
 template <typename Value>
 Value read_value(pid_t thread_id, uint64_t address) {
-  Value value{};
-  const iovec local{&value, sizeof(value)};
-  const iovec remote{std::bit_cast<void*>(address), sizeof(value)};
-  return process_vm_readv(thread_id, &local, 1, &remote, 1, 0) == sizeof(value) ? value : Value();
+  return read_tracee_value<Value>(thread_id, address).value_or(Value());
 }
 
 std::optional<CallTimeout> read_ring_timeout(pid_t thread_id, const arch::SystemCall& call) {
@@ -86,7 +82,7 @@ std::optional<CallTimeout> read_call_timeout(pid_t pid, pid_t thread_id, const a
       return make_timeout(read_value<timespec>(thread_id, call.arguments[3]), -EAGAIN);
     case SYS_io_getevents:
       return make_timeout(read_value<timespec>(thread_id, call.arguments[4]), 0);
-    case kIoUringEnterCall:
+    case arch::kIoUringEnterCall:
       return read_ring_timeout(thread_id, call);
     case SYS_connect:
       return read_socket_timeout(pid, thread_id, descriptor, SO_SNDTIMEO, -EINPROGRESS);

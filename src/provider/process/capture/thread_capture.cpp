@@ -22,7 +22,7 @@ constexpr Duration kMinAttemptTimeout = std::chrono::milliseconds(100);
 // A sleeping thread that has ended this many attempts is stopped when it next runs.
 constexpr int kMaxWakeupCount = 2;
 // Threads that run only for microseconds are rarely found running, and never all at once. After this time, a
-// process with such a thread has all threads interrupted that have run, also in their sleep.
+// process with such a thread has all threads interrupted that have run, also in a restartable sleep.
 constexpr Duration kAwaitedWakeupTime = std::chrono::milliseconds(100);
 constexpr size_t kMaxConcurrentTracerCount = 32;
 // Bounds the memory of the copies.
@@ -49,6 +49,7 @@ class PausedThread {
 
   SnapshotTaker taker;
   uint64_t stop_count = 0;
+  bool was_left_asleep = false;  // In its last snapshot, despite `interrupts_sleep`.
   int wakeup_count = 0;  // Of the checks in which it was the first thread to be found awake.
 
  private:
@@ -210,24 +211,27 @@ Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid
     for (auto& [id, thread] : threads) {
       const bool interrupts_sleep = interrupts_threads && thread.has_run();
       thread.taker.options = {.needs_stop = true,
-                              .awaits_wakeup = interrupts_sleep || thread.wakeup_count >= kMaxWakeupCount,
+                              .awaits_wakeup = thread.wakeup_count >= kMaxWakeupCount,
                               .interrupts_sleep = interrupts_sleep,
+                              .avoids_timer = interrupts_sleep,
                               .has_concurrent_stops = attempt > 0 && count > 1,
                               .deadline = attempt_deadline};
-      phases[interrupts_sleep ? 2 : (thread.wakeup_count > 0 ? 1 : 0)].push_back(&thread);
+      phases[interrupts_sleep && !thread.was_left_asleep ? 1 : (thread.wakeup_count > 0 ? 2 : 0)].push_back(&thread);
     }
-    std::ranges::sort(phases[1], {}, &PausedThread::wakeup_count);
+    std::ranges::sort(phases[2], {}, &PausedThread::wakeup_count);
     std::vector<PausedThread*> paused;
     Status status;
     for (const auto& phase : phases) {
       const auto pause_thread = [&](size_t index) -> StepTask<Status> {
         auto task = phase[index]->taker.take_snapshot();
         while (const NextStep time = task.advance()) co_yield *time;
-        if (phase[index]->taker.user_registers) ++phase[index]->stop_count;
+        const SnapshotTaker& taker = phase[index]->taker;
+        if (taker.user_registers) ++phase[index]->stop_count;
+        phase[index]->was_left_asleep = taker.options.interrupts_sleep && !taker.user_registers;
         co_return ignore_exit(task.take_result().map([&] { paused.push_back(phase[index]); }));
       };
       // Each thread whose wake-up is awaited has its own tracer.
-      const size_t max_count = attempt == 0 || &phase == &phases[2] ? SIZE_MAX : kMaxConcurrentTracerCount;
+      const size_t max_count = attempt == 0 || &phase == &phases[1] ? SIZE_MAX : kMaxConcurrentTracerCount;
       if (status) status = run_concurrently(phase.size(), max_count, pause_thread).take_result();
     }
     const bool is_consistent = status && add_threads() == count && read();

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "provider/process/capture/sleeping_call.h"
 #include "provider/process/capture/trace_refusal.h"
 #include "provider/process/stop_state.h"
 
@@ -87,8 +88,9 @@ StepTask<Status> SnapshotTaker::take_snapshot() {
       timer_.reset();
     } else if (stop_) {
       // The caller's other tasks join the same tracer.
-      if (!options.awaits_wakeup || options.interrupts_sleep) co_yield kImmediately;
-      options.awaits_wakeup &= options.interrupts_sleep;
+      if (!options.awaits_wakeup || has_restartable_call_ || (options.interrupts_sleep && !snapshot.blocked_context))
+        co_yield kImmediately;
+      options.awaits_wakeup = false;
       while (stop_->poll_state() == ThreadStop::State::kWaiting && Clock::now() < attempt_deadline)
         co_yield stop_->get_next_poll_time();
       is_complete = copy_stopped_thread();
@@ -140,8 +142,10 @@ Result<bool> SnapshotTaker::start_attempt() {
   snapshot = {thread_id_};
   user_registers.reset();
   thread.state = 'R';
+  has_restartable_call_ = false;
   // The timer rarely fires in a thread that runs only briefly.
-  const bool uses_timer = !(options.awaits_wakeup && arch::kCanAlwaysCompleteCalls) && !stays_in_kernel();
+  const bool uses_timer =
+      !((options.awaits_wakeup || options.avoids_timer) && arch::kCanAlwaysCompleteCalls) && !stays_in_kernel();
   // Arming the timer is harmless in any state, so a thread that was running needs no check first.
   if (uses_timer && record->was_sampled && request_sample()) return false;
   const auto status = read_thread_status(process_, thread_id_);
@@ -164,7 +168,10 @@ Result<bool> SnapshotTaker::start_attempt() {
     if (Status checked = check_not_waiting_for_mount(process_, context); !checked)
       return forward_error(checked);
     const bool is_traceable = thread.state == 'T' ? options.traces_stopped_thread || options.keeps_registers
-                                                  : options.awaits_wakeup;
+                                                  : plan_stop_of_sleeper(*context);
+    // Only the stop gives all registers, and the other tracer may be about to detach.
+    if (is_traced && has_restartable_call_ && options.keeps_registers && attempt_time - start_time_ < kRefusalTimeout)
+      return false;
     if (is_traced || !is_traceable) return copy_sleeping_thread(polling_time);
   } else if (thread.state != 'R') {
     return process_.read_thread_file(thread_id_, "syscall").map([](auto&& /*text*/) { return false; });
@@ -174,7 +181,14 @@ Result<bool> SnapshotTaker::start_attempt() {
     if (context) return copy_sleeping_thread(polling_time);
     return make_error(EBUSY, "the process is a tgfs daemon, which is never stopped");
   }
-  return thread.state == 'T' || options.forbids_stop ? start_stop(0) : request_stop(has_slept, uses_timer);
+  return thread.state == 'T' || options.forbids_stop ? start_stop(0) : request_stop(has_slept, uses_timer && !has_restartable_call_);
+}
+
+bool SnapshotTaker::plan_stop_of_sleeper(const BlockedContext& context) {
+  if (!options.awaits_wakeup && !options.interrupts_sleep) return false;
+  const SleepingCall::Kind kind = examine_sleeping_call(process_, thread_id_, context).kind;
+  has_restartable_call_ = options.interrupts_sleep && kind == SleepingCall::Kind::kRestartable;
+  return has_restartable_call_ || (options.awaits_wakeup && kind != SleepingCall::Kind::kTransfer);
 }
 
 bool SnapshotTaker::stays_in_kernel() {
@@ -283,8 +297,8 @@ Result<bool> SnapshotTaker::start_stop(int signal_number) {
       .needs_vector_registers = options.keeps_registers,
       .max_pause = max_pause,
       // The exit of a child that was just forked could coincide with that of a tracer that gives up.
-      .max_sleep = options.awaits_wakeup || has_bystanders_ ? kMaxAwaitedSleep : Duration(),
-      .interrupts_sleep = options.awaits_wakeup && options.interrupts_sleep});
+      .max_sleep = options.awaits_wakeup || options.avoids_timer || has_bystanders_ ? kMaxAwaitedSleep : Duration(),
+      .interrupts_sleep = options.interrupts_sleep});
   return false;
 }
 
@@ -304,6 +318,10 @@ Result<bool> SnapshotTaker::copy_stopped_thread() {
               snapshot.blocked_context};
   if (const auto& words = result.vector_registers)
     snapshot.vector_registers.assign(words->begin(), words->end());
+  if (options.keeps_registers) {
+    snapshot.stopped_registers =
+        std::make_shared<StoppedRegisters>(StoppedRegisters{result.registers, result.floating_point_state});
+  }
   const uint64_t run_count = has_bystanders_ ? read_scheduler_counters(process_, thread_id_).run_count : 0;
   copy_thread_memory();
   if (!is_still_paused()) return false;

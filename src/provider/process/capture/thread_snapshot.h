@@ -10,13 +10,21 @@
 
 namespace tgfs::process {
 
+// All registers of a stopped thread.
+struct StoppedRegisters {
+  arch::UserRegisters general;
+  std::optional<arch::FloatingPointState> floating_point_state;
+};
+
 // A thread at one instant.
 struct ThreadSnapshot {
   pid_t thread_id = 0;
   unwind::Registers registers;                    // Only those of `blocked_context` for a sleeping thread.
   std::optional<uint64_t> thread_pointer;         // Known only if the thread was stopped.
   std::optional<BlockedContext> blocked_context;  // Empty if the thread was running.
-  std::vector<uint64_t> vector_registers;         // Only with CaptureOptions::keeps_registers, if stopped.
+  // These two only with CaptureOptions::keeps_registers, if the thread was stopped.
+  std::vector<uint64_t> vector_registers;
+  std::shared_ptr<const StoppedRegisters> stopped_registers;
 };
 
 // Copies further state of a thread from the process's memory. Runs on the caller's thread while the target
@@ -31,18 +39,18 @@ struct CaptureOptions {
   bool needs_stop = false;
   // Traces a thread that a signal has stopped, for its registers. Implied by `keeps_registers`.
   bool traces_stopped_thread = false;
-  // Waits briefly for a sleeping thread to run, and stops it then. Such a stop shares no tracer.
+  // Waits briefly for a thread that sleeps outside a transfer to run, and stops it then. Such a stop shares no
+  // tracer.
   bool awaits_wakeup = false;
-  // With `awaits_wakeup`, stops the thread without that wait, and can share a tracer.
-  bool interrupts_sleep = false;
+  bool interrupts_sleep = false;  // Stops a sleeping thread if its call is proven to restart.
+  bool avoids_timer = false;      // For a thread that runs only briefly. Implied by `awaits_wakeup`.
   bool has_concurrent_stops = false;  // Other tracers need the process's other threads meanwhile.
   bool forbids_stop = false;          // Fails with ECANCELED instead.
   bool defers_release = false;        // Stopped threads may resume just after the capture has finished.
   TimePoint deadline = kNever;
 };
 
-// Has three sources: the memory of a sleeping thread, a sample from a UserModeTimer, and a ptrace stop. Wakes
-// a sleeping thread only with `interrupts_sleep`.
+// Has three sources: the memory of a sleeping thread, a sample from a UserModeTimer, and a ptrace stop. 
 class SnapshotTaker {
  public:
   SnapshotTaker(CaptureTarget& target, pid_t thread_id, const CaptureOptions& initial_options,
@@ -81,6 +89,8 @@ class SnapshotTaker {
   Result<bool> copy_stopped_thread();
   bool copy_sample();
 
+  // Whether the options call for a stop of the thread, which sleeps in `context`.
+  bool plan_stop_of_sleeper(const BlockedContext& context);
   // Whether the thread keeps using CPU time without a sample or a stop by its timer.
   bool stays_in_kernel();
   // False if the running thread is probably in a call that the tracer may be unable to complete.
@@ -99,6 +109,7 @@ class SnapshotTaker {
   TimePoint retry_time_;
   std::optional<Duration> first_cpu_time_;  // Of stays_in_kernel.
   bool has_bystanders_ = false;             // Of `stop_`.
+  bool has_restartable_call_ = false;       // In this attempt, with `interrupts_sleep`.
   std::unique_ptr<UserModeTimer> timer_;
   std::unique_ptr<UserModeTimer> mask_timer_;  // Sends no signal.
   uint64_t mask_progress_ = 0;                 // Of that timer, at the last observation.

@@ -136,7 +136,10 @@ std::optional<BlockedContext> read_blocked_context(const Process& process, pid_t
 
 std::optional<uint64_t> read_restarted_call(const Process& process, pid_t thread_id,
                                             const BlockedContext& context) {
-  const std::string function = process.read_thread_file(thread_id, "wchan").value_or("0");
+  std::array<char, 128> buffer;
+  const ssize_t size = PolledFile().read_prefix(format_short_path("task/{}/wchan", thread_id).data(),
+                                                process.get_directory(), buffer);
+  const std::string_view function(buffer.data(), std::max<ssize_t>(size, 0));
   if (function == "0" || !is_in_context(process, thread_id, context)) return std::nullopt;
   if (function.find("futex") != function.npos) return SYS_futex;
 #ifdef SYS_poll

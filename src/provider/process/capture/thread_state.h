@@ -33,7 +33,7 @@ Result<ThreadStatus> read_thread_status(const Process& process, pid_t thread_id)
 // The same without a mutex, as a forked child requires.
 Result<ThreadStatus> read_thread_status_without_mutex(const Process& process, pid_t thread_id);
 // For a tracer, which pins the IDs of its threads. Takes no mutex and allocates no memory. Nor do
-// read_blocked_context and is_in_context.
+// read_blocked_context, read_restarted_call and is_in_context.
 std::optional<ThreadStatus> read_tracee_status(pid_t thread_id);
 
 // Returns the prefix of the process's files that describe its memory: an empty string, or `task/TID/` once

@@ -15,6 +15,7 @@
 #include "base/common/event_count.h"
 #include "base/common/polling_round.h"
 #include "provider/process/capture/call_completion.h"
+#include "provider/process/capture/sleeping_call.h"
 #include "provider/process/capture/tracer_pool.h"
 #include "provider/process/stop_state.h"
 
@@ -142,7 +143,7 @@ class Tracee : private StopRequest {
   // Also applies to an abandoned thread or a bystander, whose stop allows its detach.
   void interrupt_if_running() {
     if (!may_stop() || needs_tracer()) return;
-    if (interrupts_sleep || is_in_context(*process, thread_id, std::nullopt)) {
+    if (may_interrupt()) {
       is_interrupted_ = ptrace(PTRACE_INTERRUPT, thread_id, nullptr, nullptr) == 0;
       deadline_ = Clock::now() + kStopTimeout;
     } else if (state == State::kWaiting) {
@@ -202,6 +203,21 @@ class Tracee : private StopRequest {
   StopResult result;
 
  private:
+  // The only condition of an interrupt for a stop.
+  bool may_interrupt() {
+    if (is_in_context(*process, thread_id, std::nullopt))
+      return state != State::kWaiting || !has_slept_in_transfer_;
+    const auto context = state == State::kWaiting ? read_blocked_context(*process, thread_id) : std::nullopt;
+    if (!context) return false;
+    const SleepingCall call = examine_sleeping_call(*process, thread_id, *context);
+    has_slept_in_transfer_ |= call.kind == SleepingCall::Kind::kTransfer;
+    if (!interrupts_sleep || call.kind != SleepingCall::Kind::kRestartable ||
+        !is_in_context(*process, thread_id, context))
+      return false;
+    interrupted_call_ = call;
+    return true;
+  }
+
   // Whether only this thread's tracer makes Linux queue the intercepted signal, after the round's stops. Each
   // one would restart the timeout of the thread's call, for as long as another thread's remainder blocks.
   bool causes_signal_queuing() const {
@@ -228,6 +244,7 @@ class Tracee : private StopRequest {
       return;
     }
     is_interrupted_ = false;
+    std::exchange(interrupted_call_, {}).restore_remainder(thread_id, *registers);
     const int event = info.si_status / 256;
     result.is_group_stop = event == PTRACE_EVENT_STOP && info.si_status % 256 != SIGTRAP;
     intercepted_signal_ = event == 0 ? info.si_status : 0;
@@ -248,7 +265,9 @@ class Tracee : private StopRequest {
     report_->record_stop(result.is_group_stop);
     result.registers = *registers;
     if (state == State::kEnding) return resume();
-    if (needs_vector_registers) result.vector_registers = arch::read_vector_registers(thread_id);
+    if (needs_vector_registers) result.floating_point_state = arch::read_floating_point_state(thread_id);
+    if (const auto& legacy_state = result.floating_point_state)
+      result.vector_registers = arch::read_vector_registers(thread_id, *legacy_state);
     deadline_ = Clock::now() + max_pause;
     state = State::kStopped;
   }
@@ -313,6 +332,9 @@ class Tracee : private StopRequest {
   TimePoint diversion_deadline_ = kNever;
   bool is_traced_ = false;
   bool is_interrupted_ = false;  // Until the stop.
+  // When it next runs, it may still be in that call, whose remainder could block for good.
+  bool has_slept_in_transfer_ = false;
+  SleepingCall interrupted_call_;
   int intercepted_signal_ = 0;
   std::optional<CallCompletion> completion_;
   std::optional<TraceReport> report_;

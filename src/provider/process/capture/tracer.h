@@ -22,13 +22,15 @@ struct StopRequest {
   bool needs_vector_registers = false;
   Duration max_pause{};
   Duration max_sleep{};
-  bool interrupts_sleep = false;  // Wakes a sleeping thread after all, and restarts its call. Needs no timer.
+  // Without a timer, wakes a thread whose call is SleepingCall::Kind::kRestartable. No request wakes another.
+  bool interrupts_sleep = false;
 };
 
 struct StopResult {
   int error_code = 0;  // Of PTRACE_SEIZE. EINTR if it has waited too long for an execve of the process.
   arch::UserRegisters registers{};
   std::optional<arch::VectorRegisters> vector_registers;
+  std::optional<arch::FloatingPointState> floating_point_state;
   bool is_group_stop = false;                  // A signal had already stopped the thread.
   std::unique_ptr<UserModeTimer> fired_timer;  // The request's, if its signal has stopped the thread.
 };

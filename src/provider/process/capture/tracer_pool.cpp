@@ -1,7 +1,6 @@
 #include "provider/process/capture/tracer_pool.h"
 
 #include <sys/prctl.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -24,7 +23,6 @@ constexpr Duration kSpareLifetime = std::chrono::minutes(1);
 struct SpareTracer {
   // For the tracer, which has nothing to complete until then, and so can die with the node server.
   void wait_and_run_job(pid_t server_pid) {
-    pid = gettid();
     sigset_t signals{};
     sigaddset(&signals, SIGTERM);
     prctl(PR_SET_PDEATHSIG, SIGKILL);
@@ -41,13 +39,6 @@ struct SpareTracer {
     job->run_in_tracer();
   }
 
-  void continue_if_stopped() const {
-    siginfo_t info{};
-    if (pid != 0 && waitid(P_PID, pid, &info, WSTOPPED | WNOHANG | WNOWAIT | __WALL) == 0 && info.si_pid != 0)
-      kill(pid, SIGCONT);
-  }
-
-  std::atomic<pid_t> pid = 0;
   std::shared_ptr<TracerJob> job;  // Set once, with the pool's mutex and before the event.
   EventCount assignments;
   std::atomic<bool> has_started_job = false;
@@ -72,7 +63,6 @@ class TracerPool {
     spare->job = std::move(job);
     lock.unlock();
     spare->assignments.add_event();
-    spare->continue_if_stopped();
   }
 
   ThreadPool parent_threads{{.burst_thread_count = SIZE_MAX, .max_thread_count = SIZE_MAX}};

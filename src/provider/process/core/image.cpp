@@ -4,10 +4,10 @@
 #include <sys/procfs.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/common/core_format.h"
 #include "provider/arch/core_notes.h"
-#include "provider/process/polling.h"
 #include "provider/process/status.h"
 #include "provider/process/thread_variables.h"
 #include "provider/values/number.h"
@@ -20,7 +20,6 @@ using values::get_bytes;
 constexpr uint64_t kPageBytes = RemoteMemory::kPageBytes;
 constexpr uint64_t kRedZoneBytes = 128;
 constexpr size_t kMaxStackBytes = size_t{128} << 10;
-constexpr Duration kRetryTimeout = std::chrono::seconds(2);
 
 void align_size(std::string& bytes, size_t alignment) {
   bytes.resize((bytes.size() + alignment - 1) / alignment * alignment);
@@ -54,52 +53,44 @@ std::string encode_process(const Process& process, pid_t namespace_pid) {
   return std::string(get_bytes(description));
 }
 
-void append_thread_notes(std::string& notes, pid_t namespace_id, const arch::UserRegisters& registers,
-                         std::span<const uint64_t> vector_registers) {
+void append_thread_notes(std::string& notes, pid_t namespace_id, const StoppedRegisters& registers) {
   elf_prstatus status{};
   status.pr_pid = namespace_id;
-  static_assert(sizeof status.pr_reg == sizeof registers.general);
-  std::memcpy(status.pr_reg, &registers.general, sizeof status.pr_reg);
+  static_assert(sizeof status.pr_reg == sizeof registers.general.general);
+  std::memcpy(status.pr_reg, &registers.general.general, sizeof status.pr_reg);
   append_note(notes, {"CORE", NT_PRSTATUS, std::string(get_bytes(status))});
-  for (const arch::CoreNote& note : arch::make_register_notes(registers, vector_registers))
-    append_note(notes, note);
+  for (const arch::CoreNote& note : arch::make_register_notes(registers.general)) append_note(notes, note);
+  if (const auto& state = registers.floating_point_state)
+    append_note(notes, {"CORE", NT_PRFPREG, std::string(get_bytes(*state))});
 }
 
-struct ThreadRegisters {
-  arch::UserRegisters registers;
-  std::vector<uint64_t> vector_registers;
-  bool was_stopped = false;
-};
+// Adds what a debugger needs to unwind the stack of a sleeping thread: the innermost frame pointer that the
+// unwinder has derived, and the return address. If a frame below has changed either register, the debugger
+// takes the value from that frame instead.
+unwind::Registers add_unwound_registers(unwind::Registers registers, const unwind::Stack& stack) {
+  for (size_t depth = 0; const unwind::Frame& frame : std::views::reverse(stack.frames)) {
+    if (!frame.registers) continue;
+    if (!registers[arch::kFramePointer]) registers[arch::kFramePointer] = (*frame.registers)[arch::kFramePointer];
+    if (depth++ == 1 && !registers[arch::kReturnAddressColumn])
+      registers[arch::kReturnAddressColumn] = (*frame.registers)[arch::kProgramCounter];
+  }
+  return registers;
+}
 
-Result<ThreadRegisters> capture_registers(CaptureTarget& target, pid_t thread_id, const SnapshotHook& hook,
-                                          TimePoint deadline) {
-  const CaptureOptions options{.keeps_registers = true,
-                               .awaits_wakeup = arch::kCanAlwaysCompleteCalls,
-                               .interrupts_sleep = arch::kCanAlwaysCompleteCalls,
-                               .deadline = deadline};
-  Result<ThreadRegisters> result;
-  // Each of the two errors often ends soon.
-  wait_until(kRetryTimeout, [&] {
-    if (read_thread_status(*target.process, thread_id).value_or(ThreadStatus()).state == 'D') {
-      result = make_error(EBUSY, "Linux does not show the registers during an uninterruptible sleep");
-      return false;
-    }
-    SnapshotTaker taker(target, thread_id, options, nullptr, &hook);
-    const Status status = taker.take_snapshot().take_result();
-    run_steps([&] { return taker.advance_release(); });
-    if (!status) {
-      result = forward_error(status);
-    } else if (taker.user_registers) {
-      result =
-          ThreadRegisters{*taker.user_registers, taker.snapshot.vector_registers, taker.thread.state == 'T'};
-    } else {
-      result =
-          make_error(EBUSY, "Linux does not show the registers during this sleep; `stop` the process first");
-      return taker.thread.tracer_id == 0;  // Otherwise another read is tracing the thread.
-    }
-    return true;
-  });
-  return result;
+// Appends the names of those that Linux does not show to `unknown_names`.
+StoppedRegisters derive_sleeper_registers(const CapturedThread& thread, unwind::Memory& memory,
+                                          std::string& unknown_names) {
+  const ThreadSnapshot& snapshot = thread.snapshot;
+  const auto system_call = snapshot.blocked_context.value_or(BlockedContext()).system_call;
+  const auto thread_pointer = find_thread_pointer(memory, snapshot.thread_id);
+  const arch::UserRegisters registers = arch::make_user_registers(
+      add_unwound_registers(snapshot.registers, thread.stack), system_call, thread_pointer.value_or(0));
+  const auto known_registers = arch::name_registers(snapshot.registers, system_call);
+  for (const auto& [name, value] : arch::name_registers(registers)) {
+    if (value != thread_pointer && std::ranges::count(known_registers, name, &arch::NamedRegister::name) == 0)
+      unknown_names += fmt::format(" {}", name);
+  }
+  return {registers};
 }
 
 }  // namespace
@@ -110,6 +101,7 @@ Result<std::string> CoreImage::capture_threads(AddressSpace& address_space, Time
   if (!thread_ids) return forward_error(thread_ids);
   PythonCapture namespace_ids(address_space);
   std::string notes;
+  std::string unknown_registers;
   uint64_t byte_count = 0;
   for (size_t index = 0; index < thread_ids->size(); ++index) {
     const pid_t thread_id = (*thread_ids)[index];
@@ -121,12 +113,21 @@ Result<std::string> CoreImage::capture_threads(AddressSpace& address_space, Time
       range.end = range.begin + memory_.count_resident_bytes(range.begin, kMaxStackBytes);
       stack = memory_.read_ranges({&range, 1});
     };
-    const Result<ThreadRegisters> thread = capture_registers(target, thread_id, copy_stack, deadline);
-    if (!thread && thread.error().code == ESRCH) continue;
-    if (!thread) return make_error(thread.error().code, "thread {}: {}", index, thread.error().message);
-    append_thread_notes(notes, namespace_ids.get_namespace_thread_id(thread_id), thread->registers,
-                        thread->vector_registers);
-    if (thread->was_stopped) stack.clear();
+    const CaptureResult captured = process::capture_threads(
+        address_space, ThreadSelection::kMain, copy_stack,
+        {.thread_id = thread_id, .keeps_registers = true, .interrupts_sleep = true, .deadline = deadline});
+    if (!captured && captured.error().code == ESRCH) continue;
+    if (!captured) return make_error(captured.error().code, "thread {}: {}", index, captured.error().message);
+    const ThreadSnapshot& snapshot = captured->front().snapshot;
+    const pid_t namespace_id = namespace_ids.get_namespace_thread_id(thread_id);
+    if (snapshot.stopped_registers) {
+      append_thread_notes(notes, namespace_id, *snapshot.stopped_registers);
+      if (snapshot.blocked_context) stack.clear();  // A signal has stopped the thread.
+    } else {
+      unknown_registers += fmt::format("{}:", namespace_id);
+      append_thread_notes(notes, namespace_id, derive_sleeper_registers(captured->front(), memory_, unknown_registers));
+      unknown_registers += '\n';
+    }
     if (const Status reserved = reservation_.reserve(notes.size() + (byte_count += stack.size())); !reserved)
       return forward_error(reserved);
     if (!stack.empty()) stacks_[range.begin] = std::move(stack);
@@ -135,7 +136,10 @@ Result<std::string> CoreImage::capture_threads(AddressSpace& address_space, Time
   append_note(notes, {"CORE", NT_PRPSINFO,
                       encode_process(*target.process,
                                      namespace_ids.get_namespace_thread_id(target.process->get_pid()))});
-  return notes;
+  std::string first_note;
+  if (!unknown_registers.empty())
+    append_note(first_note, {kProgramNoteOwner, kUnknownRegistersNoteType, unknown_registers});
+  return first_note + notes;
 }
 
 void CoreImage::build_header(std::string_view notes, const std::vector<CoreSegment>& segments) {

@@ -50,11 +50,12 @@ class SegmentSelector {
   Status add_region(const Region& region) {
     if (!region.has_flag("rd") || region.has_flag("io") || region.has_flag("pf")) return {};
     const bool is_dumped = !region.has_flag("dd") || region.path == "[vdso]";
+    // The process can change such a file, which a debugger would read later.
+    const bool is_shared_state = region.is_shared && (region.is_in_memory() || region.has_flag("mw"));
     // The file lacks the process's own changes.
-    if (region.inode != 0 &&
-        (region.is_shared ? !region.is_in_memory() : is_dumped || region.written_bytes == 0))
+    if (region.inode != 0 && (region.is_shared ? !is_shared_state : is_dumped || region.written_bytes == 0))
       result.file_mappings.push_back(region);
-    if (!is_dumped || (region.is_shared && !region.is_in_memory())) return {};
+    if (!is_dumped || (region.is_shared && !is_shared_state)) return {};
     permissions_ = PF_R | (region.is_writable ? PF_W : 0) | (region.is_executable ? PF_X : 0);
     const uint64_t size = region.end - region.start;
     if (region.inode != 0 && !region.is_shared) {
@@ -103,6 +104,8 @@ class SegmentSelector {
       if (!gap_end) return forward_error(gap_end);
       address = *gap_end;
       const bool has_room = result.segments.size() < kMaxSegmentCount / 2;
+      // The sparse use of a large file must not exhaust the segments.
+      if (region.is_shared && !region.is_in_memory() && !has_room) return {};
       if (!region.is_shared && (*gap_end - *gap_start < kMinGapBytes || !has_room)) continue;
       Status status = add_segment({std::exchange(start, address), *gap_start});
       if (status && !region.is_shared) status = add_segment({*gap_start, *gap_end}, /*has_content=*/false);
