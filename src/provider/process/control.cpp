@@ -239,6 +239,14 @@ Status ProcessController::watch_lease(TrackedProcess& tracked) {
 Result<TableResult> ProcessController::apply_request(const Process& process, TrackedProcess& tracked,
                                                      TableRequest request) {
   request.prepare_resume = [&] { on_state_(tracked.id.key, StopChange::kResuming); };
+  DescriptorPair guard;
+  request.prepare_stop = [&](const StopEntry& entry) {
+    const std::lock_guard lock(mutex_);
+    const auto is_own_lease = [&](const StopHolder& holder) {
+      return holder.is_lease() && holder.server == identity_.server;
+    };
+    if (std::ranges::all_of(entry.holders, is_own_lease)) guard = watchdog_.guard_stop(process, tracked.id);
+  };
   Result<TableResult> result = apply_table_request(process, tracked.id.key, request);
   if (!result) return result;
   if (result->signal == StopSignal::kContinue) {

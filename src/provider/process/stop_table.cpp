@@ -201,15 +201,10 @@ class RowCopies {
     if (std::ranges::count(row.holders, session, &StoredHolder::session) > 0) rows_[key] = {session, row};
   }
 
-  // Returns an empty row unless the marker shows that the stop has lasted.
-  StoredRow find_lasting_row(const Process& process, uint64_t key) {
-    std::unique_lock lock(mutex_);
+  StoredRow find_row(uint64_t key) {
+    const std::lock_guard lock(mutex_);
     const auto position = rows_.find(key);
-    if (position == rows_.end()) return {};
-    StoredRow row = position->second.second;
-    lock.unlock();
-    const auto status = read_signaled_status(process, row, /*may_lock=*/true);
-    return status && has_stop_signal(status->pending_signals) ? row : StoredRow();
+    return position == rows_.end() ? StoredRow() : position->second.second;
   }
 
   void add_missing_rows(std::map<uint64_t, StoredRow>& rows) {
@@ -221,6 +216,13 @@ class RowCopies {
   std::mutex mutex_;
   std::map<uint64_t, std::pair<uint64_t, StoredRow>> rows_;  // By key, with the session.
 };
+
+// Returns an empty row unless the marker shows that the stop of a copied row has lasted.
+StoredRow select_lasting_row(const Process& process, StoredRow row, bool may_lock) {
+  if (row.holders.empty()) return {};
+  const auto status = read_signaled_status(process, row, may_lock);
+  return status && has_stop_signal(status->pending_signals) ? row : StoredRow();
+}
 
 // Sets `thread` as read_signaled_status. Its SIGSTOP was the same before and after the state was read.
 Result<StopObservation> observe_process(const Process& process, const StoredRow& row,
@@ -339,8 +341,13 @@ Result<TableResult> apply_table_request(const Process& process, uint64_t key, co
   if (!file) return forward_error(file);
   RowCopies* const copies = request.read_state ? &RowCopies::get_instance() : nullptr;
   StoredRow previous_row = file->get_row();
-  if (copies != nullptr && previous_row.holders.empty())
-    previous_row = copies->find_lasting_row(process, key);
+  if (previous_row.holders.empty() && (copies != nullptr || !request.row_copy.empty())) {
+    previous_row = select_lasting_row(process,
+                                      copies != nullptr
+                                          ? copies->find_row(key)
+                                          : decode_value<StoredRow>(request.row_copy).value_or(StoredRow()),
+                                      /*may_lock=*/copies != nullptr);
+  }
   ThreadStatus thread;
   auto observation = request.event.kind == Kind::kResume
                          ? StopObservation()
@@ -351,8 +358,11 @@ Result<TableResult> apply_table_request(const Process& process, uint64_t key, co
     observation->has_uninterruptible_thread = has_uninterruptible_thread(process);
   const TableResult result{
       compute_stop_transition(previous_row.get_entry(), *observation, request.event, now),
-      previous_row.get_entry(), observation->state, observation->has_own_signal,
-      request.path.empty() ? previous_row.path : request.path};
+      previous_row.get_entry(),
+      observation->state,
+      observation->has_own_signal,
+      request.path.empty() ? previous_row.path : request.path,
+      request.is_dry_run ? encode_value(previous_row) : ""};
   if (request.is_dry_run) return result;
 
   StoredRow row = previous_row;
@@ -371,6 +381,7 @@ Result<TableResult> apply_table_request(const Process& process, uint64_t key, co
   if (status && copies != nullptr) copies->update_row(key, request.event.caller.session, row);
   if (!status || result.signal != StopSignal::kStopThread) return status.map([&] { return result; });
 
+  if (request.prepare_stop) request.prepare_stop(result.entry);
   status = stop_thread(process, static_cast<pid_t>(row.thread_id));
   if (!status)
     std::ignore = RowFile::load(key).and_then([&](RowFile&& saved) { return saved.save_row(previous_row); });

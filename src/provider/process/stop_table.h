@@ -27,6 +27,11 @@ struct TableRequest {
   bool is_dry_run = false;               // Takes no lock, and has no effect.
   pid_t hit_thread_id = 0;               // For kHit.
   std::function<void()> prepare_resume;  // If set, precedes a SIGCONT.
+  std::function<void(const StopEntry&)>
+      prepare_stop;  // If set, precedes a thread's SIGSTOP, with the saved row.
+  // From an earlier dry run. Without `read_state`, replaces a removed file while the stop has provably
+  // lasted.
+  std::string_view row_copy;
 };
 
 struct TableResult : StopTransition {
@@ -34,6 +39,7 @@ struct TableResult : StopTransition {
   std::optional<StopState> state;  // Before the signal.
   bool has_own_signal = false;
   std::string path;
+  std::string row_copy;  // Only of a dry run.
 };
 
 // Locks the row of the process with `key`, applies compute_stop_transition to it, and sends the signal. An

@@ -2,6 +2,7 @@
 
 #include <poll.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 
@@ -19,25 +20,32 @@ constexpr Duration kExpiryDelay = std::chrono::milliseconds(250);
 constexpr Duration kUnconfirmedExpiryDelay = std::chrono::seconds(2);
 // A notification precedes the lease's row, for which the node server may have to wait.
 constexpr Duration kMinWatchTime = 4 * kRowLockTimeout;
-// Of the watchdog's descriptors, these are not used for pipes.
-constexpr int kReservedDescriptorCount = 16;
+constexpr int kGuardDescriptor = STDERR_FILENO + 1;
 
 [[noreturn]] void run_watchdog(const StopHolder& server, pid_t server_pid) {
   prepare_watchdog_process();
   std::map<uint64_t, WatchedProcess> processes;
+  const auto add_process = [&](ProcessId id) -> WatchedProcess& {
+    WatchedProcess& watched = processes[id.key];
+    watched.id = id;
+    watched.poll_time = watched.notification_time = Clock::now();
+    watched.row_copy.clear();
+    return watched;
+  };
   for (bool is_server_alive = true; is_server_alive;) {
-    pollfd input{STDIN_FILENO, POLLIN};
-    poll(&input, 1, LeaseWatchdog::kPollInterval / std::chrono::milliseconds(2));
+    std::array<pollfd, 2> inputs{{{STDIN_FILENO, POLLIN}, {kGuardDescriptor, POLLIN}}};
+    poll(inputs.data(), inputs.size(), LeaseWatchdog::kPollInterval / std::chrono::milliseconds(2));
     // A tracer, which shares the node server's descriptors, can outlive it.
-    is_server_alive = (input.revents & POLLHUP) == 0 && getppid() == server_pid;
-    for (ProcessId id; ::read(STDIN_FILENO, &id, sizeof id) == sizeof id;) {
+    is_server_alive = (inputs[0].revents & POLLHUP) == 0 && getppid() == server_pid;
+    ProcessId id;
+    for (ResumeAtExit guard; guard.receive_pipe(kGuardDescriptor, std::as_writable_bytes(std::span(&id, 1)));)
+      add_process(id).resume_at_exit.adopt_pipe(guard);
+    while (::read(STDIN_FILENO, &id, sizeof id) == sizeof id) {
       if (id.key == 0) {
         processes.clear();
-        continue;
+      } else {
+        add_process(id);
       }
-      WatchedProcess& watched = processes[id.key];
-      watched.id = id;
-      watched.poll_time = watched.notification_time = Clock::now();
     }
     // The threads of a paused node server keep their locks.
     const TimePoint lock_deadline = Clock::now() + kRowLockTimeout;
@@ -75,38 +83,24 @@ void prepare_watchdog_process() {
   sigprocmask(SIG_SETMASK, &all_signals, nullptr);
 }
 
-void ResumeAtExit::arm(const Process& process, int min_descriptor) {
-  if (pipe_.first) return;
-  auto pipe = create_pipe();
-  if (!pipe) return;
-  for (FileDescriptor* end : {&pipe->first, &pipe->second}) {
-    if (end->get() < min_descriptor) end->reset(fcntl(end->get(), F_DUPFD_CLOEXEC, min_descriptor));
-    if (!*end || end->get() >= sysconf(_SC_OPEN_MAX) - kReservedDescriptorCount) return;
-  }
-  pipe_ = std::move(*pipe);
-  for (const int descriptor : {pipe_.first.get(), pipe_.second.get()})
-    process.set_as_signal_owner(descriptor, SIGCONT);
-}
-
-void ResumeAtExit::disarm() {
-  if (!pipe_.first) return;
-  for (const int descriptor : {pipe_.first.get(), pipe_.second.get()}) fcntl(descriptor, F_SETOWN, 0);
-  pipe_ = {};
-}
-
 bool poll_watched_process(WatchedProcess& watched, const StopHolder& server, bool is_server_alive,
                           TimePoint lock_deadline) {
   const auto process = open_without_mutex(watched.id);
   if (!process) return process.error().code != ESRCH;
   const auto apply_event = [&](StopEvent::Kind kind, bool is_dry_run) {
     return apply_table_request(**process, watched.id.key,
-                               {{kind, server}, nullptr, "", lock_deadline, is_dry_run});
+                               {.event = {kind, server},
+                                .read_state = nullptr,
+                                .lock_deadline = lock_deadline,
+                                .is_dry_run = is_dry_run,
+                                .row_copy = watched.row_copy});
   };
   const auto at_exit = apply_event(StopEvent::Kind::kEndSession, /*is_dry_run=*/is_server_alive);
   if (!at_exit) return at_exit.error().code != ESRCH;
   if (!is_server_alive) return false;
   watched.holders = at_exit->previous_entry.holders;
   watched.resumes_at_exit = at_exit->signal == StopSignal::kContinue;
+  watched.row_copy = watched.resumes_at_exit ? at_exit->row_copy : "";
   watched.resumes_at_exit ? watched.resume_at_exit.arm(**process) : watched.resume_at_exit.disarm();
   const TimePoint expiry = at_exit->previous_entry.get_next_expiry(server.server);
   const bool is_overdue = expiry < Clock::now() - kExpiryDelay &&
@@ -120,18 +114,31 @@ bool poll_watched_process(WatchedProcess& watched, const StopHolder& server, boo
 Status LeaseWatchdog::watch_process(ProcessId id, const StopHolder& server) {
   if (pid_ == 0 || waitpid(pid_, nullptr, WNOHANG) != 0) {
     pid_ = 0;
+    if (!guard_sockets_.first) {
+      auto sockets = create_socket_pair(SOCK_SEQPACKET);
+      if (!sockets) return forward_error(sockets);
+      guard_sockets_ = std::move(*sockets);
+    }
     auto pipe = create_pipe();
     if (!pipe) return forward_error(pipe);
     pipe_ = std::move(*pipe);
     for (const int descriptor : {pipe_.first.get(), pipe_.second.get()})
       fcntl(descriptor, F_SETFL, O_NONBLOCK);
-    const auto pid = fork_isolated_child({.has_own_session = true}, {{{pipe_.first.get(), STDIN_FILENO}}},
-                                         [&, server_pid = getpid()] { run_watchdog(server, server_pid); });
+    const auto pid = fork_isolated_child(
+        {.has_own_session = true},
+        {{{pipe_.first.get(), STDIN_FILENO}, {guard_sockets_.first.get(), kGuardDescriptor}}},
+        [&, server_pid = getpid()] { run_watchdog(server, server_pid); });
     if (!pid) return forward_error(pid);
     pid_ = *pid;
   }
   if (::write(pipe_.second.get(), &id, sizeof id) == sizeof id) return {};
   return make_system_error(fmt::format("cannot notify the lease watchdog, PID {}", pid_));
+}
+
+DescriptorPair LeaseWatchdog::guard_stop(const Process& process, ProcessId id) {
+  ResumeAtExit guard;
+  guard.arm(process);
+  return guard.send_pipe(guard_sockets_.second, std::as_bytes(std::span(&id, 1)));
 }
 
 void LeaseWatchdog::dismiss_child() {
@@ -142,9 +149,14 @@ void LeaseWatchdog::dismiss_child() {
 
 void LeaseWatchdog::end_child() {
   pipe_ = {};
-  if (pid_ == 0) return;
-  kill(pid_, SIGCONT);
-  wait_for_child(std::exchange(pid_, 0));
+  if (pid_ != 0) {
+    kill(pid_, SIGCONT);
+    wait_for_child(std::exchange(pid_, 0));
+  }
+  // Disarms the pipes that the child has not read.
+  for (ResumeAtExit guard; guard_sockets_.first;) {
+    if (std::byte byte{}; !guard.receive_pipe(guard_sockets_.first.get(), {&byte, 1})) guard_sockets_ = {};
+  }
 }
 
 }  // namespace tgfs::process

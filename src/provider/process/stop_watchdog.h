@@ -1,6 +1,7 @@
 // Ends the leases that the node server fails to end, because it is paused or has died.
 #pragma once
 
+#include "provider/process/resume_at_exit.h"
 #include "provider/process/stop_table.h"
 
 namespace tgfs::process {
@@ -17,19 +18,6 @@ Result<std::shared_ptr<Process>> open_without_mutex(ProcessId id);
 // Names the calling process as a helper of its node server, and blocks all signals.
 void prepare_watchdog_process();
 
-// Makes the kernel send SIGCONT to a process when the calling one is killed. Closing one end of a pipe
-// signals the owner of the other, and the kernel may close either end first.
-class ResumeAtExit {
- public:
-  ~ResumeAtExit() { disarm(); }
-
-  void arm(const Process& process, int min_descriptor = 0);
-  void disarm();
-
- private:
-  DescriptorPair pipe_;
-};
-
 struct WatchedProcess {
   ProcessId id;
   TimePoint notification_time;
@@ -38,6 +26,7 @@ struct WatchedProcess {
   // At the last poll.
   std::vector<StopHolder> holders;
   bool resumes_at_exit = false;
+  std::string row_copy;  // Only with `resumes_at_exit`, and until the next notification.
 };
 
 // Ends the leases of `server` that have expired, or all of them unless it is alive. Returns whether the
@@ -46,7 +35,7 @@ bool poll_watched_process(WatchedProcess& watched, const StopHolder& server, boo
                           TimePoint lock_deadline);
 
 // A child process that reads the stop table. If it is killed too, the kernel sends SIGCONT to the processes
-// that it would have resumed at its last poll. Not thread-safe.
+// that it would have resumed at its last poll, or that it has since been given to guard. Not thread-safe.
 class LeaseWatchdog {
  public:
   static constexpr Duration kPollInterval = std::chrono::milliseconds(100);
@@ -55,6 +44,9 @@ class LeaseWatchdog {
 
   // Makes the child watch the leases of `server` on the process. Starts it, or replaces one that was killed.
   Status watch_process(ProcessId id, const StopHolder& server);
+  // Precedes a SIGSTOP for a process that only leases of this node server hold. The result must stay open
+  // until that signal has been sent. Requires an earlier `watch_process`.
+  DescriptorPair guard_stop(const Process& process, ProcessId id);
   // The child first ends the leases that it watches.
   void end_child();
   // Ends no lease: a breakpoint may have added one that the node server has yet to learn of.
@@ -63,6 +55,7 @@ class LeaseWatchdog {
  private:
   pid_t pid_ = 0;
   DescriptorPair pipe_;  // Of ProcessId values. With the read end open here, a write raises no SIGPIPE.
+  DescriptorPair guard_sockets_;  // For ResumeAtExit. A killed child's successor gets what it has not read.
 };
 
 }  // namespace tgfs::process

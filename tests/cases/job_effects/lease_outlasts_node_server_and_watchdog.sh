@@ -1,7 +1,6 @@
 #!/bin/bash
 # The node server and tgfs-leases are killed together, as by the end of their cgroup, while `stop_for 3s` reaches 64
 # ranks. Each lease ends at once if the node server dies, so every rank must run again.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_job 64 sleep 600
@@ -16,5 +15,5 @@ def kill_daemons():
 threading.Thread(target=kill_daemons).start()
 try: tgfs.Session().write("jobs/job/@all/ctl", "stop_for 3s")
 except OSError as error: print(error)' "$(get_daemon_pid login)" "${rank_pids[0]}" "$trigger"
-check_known_issue expect_status 0
-poll_until 8 has_states 'S+' "${rank_pids[@]}" || check_known_issue fail_case "states 5 s after the expiry: $(get_states "${rank_pids[@]}")"
+expect_status 0
+poll_until 8 has_states 'S+' "${rank_pids[@]}" || fail_case "states 5 s after the expiry: $(get_states "${rank_pids[@]}")"
