@@ -34,6 +34,7 @@ static void send_signals(void) {
 }
 
 int main(int argument_count, char** arguments) {
+  static int needs_stop __attribute__((used));  // `variables` cannot take it from a sample.
   static char buffer[1 << 20];
   const char* const kind = argument_count > 1 ? arguments[1] : "";
   const int is_write = strcmp(kind, "write") == 0, is_sleep = strcmp(kind, "nanosleep") == 0;

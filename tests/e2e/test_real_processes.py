@@ -135,7 +135,7 @@ def test_refused_trace_names_cause(session):
             seize = f"import ctypes; print(ctypes.CDLL(None).ptrace(0x4206, {process.pid}, 0, 0)); input()"
             with run_target(sys.executable, "-uc", seize) as tracer:
                 cause = f"already has a tracer: {tracer.name()} (PID {tracer.pid})"
-                assert cause in read_stack(process, "variables")
+                assert cause in read_stack(process, "core")
 
         with run_target(*AS_NOBODY, program, "undumpable") as process:
             assert "not dumpable" in read_stack(process)

@@ -48,7 +48,8 @@ __attribute__((no_sanitize("address", "thread"))) int run_in_helper_process(
                                               CLONE_VM | CLONE_FILES | CLONE_FS, &arguments);
   const int error_code = pid < 0 ? errno : 0;
   // A stopped tracer would keep each of its threads stopped that takes a signal or ends a call.
-  for (int status = 0; pid > 0 && syscall(SYS_wait4, pid, &status, __WALL | WUNTRACED, nullptr) == pid && WIFSTOPPED(status);)
+  for (int status = 0;
+       pid > 0 && syscall(SYS_wait4, pid, &status, __WALL | WUNTRACED, nullptr) == pid && WIFSTOPPED(status);)
     kill(pid, SIGCONT);
   pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
   return error_code;

@@ -75,7 +75,8 @@ ThreadVariables::ThreadVariables(VariableRead read, AddressSpace&& address_space
     : read_(std::move(read)),
       hides_frame_(std::move(hides_frame)),
       address_space_(std::move(address_space)),
-      copy_(address_space_.get_memory(), RemoteMemory::kPageBytes) {}
+      copy_(address_space_.get_memory(), RemoteMemory::kPageBytes),
+      accepts_sample_(find_thread_pointer(address_space_.get_memory(), read_.thread.id).has_value()) {}
 
 Status ThreadVariables::examine_frames(QueryContext& queries,
                                        absl::FunctionRef<void(symbols::FrameVariables&)> examine) {
@@ -88,6 +89,11 @@ Status ThreadVariables::examine_frames(QueryContext& queries,
         {thread_->stack.frames, snapshot.vector_registers, copy_, address_space_, hides_frame_},
         make_binder(address_space_, snapshot.thread_id, snapshot.thread_pointer), queries);
     examine(frames);
+    const bool is_sample = !snapshot.stopped_registers && !snapshot.blocked_context;
+    if (is_sample && (copy_.has_missed() || copy_.has_missed_red_zone() || frames.has_unavailable_value())) {
+      accepts_sample_ = false;
+      continue;
+    }
     // Variables of a large frame, static ones and the heap lie beyond the first copy. The next copy includes
     // them.
     if (!copy_.has_missed() || miss_count_ == kMaxCaptureCount) return copy_.get_status();
@@ -98,6 +104,7 @@ Status ThreadVariables::examine_frames(QueryContext& queries,
 bool ThreadVariables::request_all_registers() {
   if (!thread_ || thread_->snapshot.thread_pointer || interrupts_sleep_) return false;
   interrupts_sleep_ = true;
+  accepts_sample_ = false;
   discard_capture();
   return true;
 }
@@ -111,6 +118,7 @@ Status ThreadVariables::capture_thread(QueryContext& queries) {
   auto threads = capture_threads(address_space_, ThreadSelection::kMain, hook,
                                  {.thread_id = read_.thread.id,
                                   .keeps_registers = true,
+                                  .sample_copy = accepts_sample_ ? &copy_ : nullptr,
                                   .interrupts_sleep = interrupts_sleep_,
                                   .deadline = queries.get_times().deadline});
   address_space_.set_file_rule_source(nullptr);

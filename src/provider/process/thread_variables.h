@@ -55,6 +55,8 @@ class ThreadVariables {
   const symbols::FrameFilter hides_frame_;
   AddressSpace address_space_;
   StackCopy copy_;
+  // A stop can divert a signal, so a running thread is stopped only if a sample lacks something.
+  bool accepts_sample_;
   std::optional<CapturedThread> thread_;
   symbols::CodeAddresses missing_rules_;
   int miss_count_ = 0;

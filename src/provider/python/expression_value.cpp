@@ -147,8 +147,11 @@ class Evaluator {
     const values::ArrayView& view = array.parts.front().view;
     const uint64_t count = view.count_elements();
     if (form_ == Form::kLeaves && !array.number && view.dimensions.empty()) return "<unavailable>\n";
-    if (form_ == Form::kSummary || !array.number || count == 0 || count > values::kMaxLeafCount)
-      return request_summary(std::move(array), reader_.get_memory());
+    const bool is_summary = form_ == Form::kSummary || count == 0 || count > values::kMaxLeafCount;
+    if (array.number && array.count_elements() > 1 &&
+        (!is_summary || array.count_elements() <= values::kMaxPausedElementCount))
+      reader_.record_buffer_read();
+    if (is_summary || !array.number) return request_summary(std::move(array), reader_.get_memory());
     std::string bytes(array.number->size, '\0');
     visit_elements(
         view, kNotation, [&, number = *array.number](const std::string& indexes, uint64_t address) {

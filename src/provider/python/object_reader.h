@@ -59,6 +59,9 @@ class ObjectReader {
   // Whether a thread was paused in the middle of a change to an object that was read.
   bool has_seen_partial_update() const { return has_seen_partial_update_; }
   void record_partial_update() { has_seen_partial_update_ = true; }
+  // Whether several elements of a buffer were read, which any thread can change without the GIL.
+  bool has_read_buffer() const { return has_read_buffer_; }
+  void record_buffer_read() { has_read_buffer_ = true; }
 
   template <typename Value>
   Value read_value(uint64_t address) {
@@ -88,6 +91,7 @@ class ObjectReader {
   bool has_failed_ = false;
   bool has_omitted_objects_ = false;
   bool has_seen_partial_update_ = false;
+  bool has_read_buffer_ = false;
 };
 
 }  // namespace tgfs::python

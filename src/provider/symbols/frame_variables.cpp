@@ -186,7 +186,10 @@ Result<values::Evaluation> FrameVariables::evaluate(const unwind::Frame& frame, 
   // `variables` would need further answers for nearly every frame.
   const int depth = request.form == values::Form::kLine ? kMaxCallerCount : 0;
   variable.visit_locations([&](VariableLocation& location) { bind_location(frame, location, depth); });
-  return evaluate_variable(variable, request, make_context(frame));
+  Result<values::Evaluation> value = evaluate_variable(variable, request, make_context(frame));
+  const auto* text = value ? std::get_if<std::string>(&*value) : nullptr;
+  has_unavailable_value_ |= !value || (text != nullptr && text->find(kUnavailableMark) != std::string::npos);
+  return value;
 }
 
 std::string FrameVariables::format_variables(const InterpretedVariables& interpreted) {

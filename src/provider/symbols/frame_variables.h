@@ -38,6 +38,8 @@ class FrameVariables {
   // none, and empty text if an answer is missing.
   std::optional<Result<values::Evaluation>> evaluate_local(const values::Expression& expression,
                                                            values::Form form);
+  // Whether a result so far is an error, or lacks a value that more registers might give.
+  bool has_unavailable_value() const { return has_unavailable_value_; }
 
  private:
   bool is_shown(const unwind::Frame& frame) const;
@@ -54,6 +56,7 @@ class FrameVariables {
   QueryContext& queries_;
   QueriedRules file_rules_;
   const unwind::Frame* first_proven_frame_ = nullptr;  // Null unless a caller is inferred.
+  bool has_unavailable_value_ = false;
 };
 
 }  // namespace tgfs::symbols

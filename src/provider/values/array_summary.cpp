@@ -187,7 +187,10 @@ std::string Array::format_shape() const {
 }
 
 tl::unexpected<Error> make_unreadable_array_error() {
-  return make_error(EFAULT, "a part of the array is not in the process's readable memory");
+  return make_error(
+      EFAULT,
+      "a part of the array is not in the process's readable memory, or is shared memory without a name that "
+      "the process has not touched, which a read would allocate; select a slice");
 }
 
 RangeReader make_range_reader(unwind::Memory& memory) {

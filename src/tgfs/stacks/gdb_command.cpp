@@ -75,7 +75,8 @@ std::string read_core_note(const FileDescriptor& core, uint32_t type) {
     std::array<char, PATH_MAX> content;
   } note{};
   for (uint64_t offset = segment.p_offset;
-       read_at(note, offset) && std::string_view(note.owner.data(), kProgramNoteOwner.size()) == kProgramNoteOwner;
+       read_at(note, offset) &&
+       std::string_view(note.owner.data(), kProgramNoteOwner.size()) == kProgramNoteOwner;
        offset += sizeof note.header + kOwnerBytes + (uint64_t{note.header.n_descsz} + 3) / 4 * 4) {
     if (note.header.n_type == type)
       return {note.content.data(), std::min<size_t>(note.header.n_descsz, note.content.size())};
@@ -116,10 +117,12 @@ Result<ExitStatus> run_gdb(const CommandContext& context, Arguments& arguments) 
     if (!arguments.output_path.empty()) unlink(arguments.output_path.c_str());
     return saved;
   }
-  const std::string program = arguments.program.empty() ? read_core_note(*core, kProgramNoteType) : arguments.program;
+  const std::string program =
+      arguments.program.empty() ? read_core_note(*core, kProgramNoteType) : arguments.program;
   if (const std::string registers = read_core_note(*core, kUnknownRegistersNoteType); !registers.empty())
-    print_diagnostic(fmt::format("these threads did not stop, so gdb shows wrong values for these registers:\n{}",
-                                 trim_text(registers)));
+    print_diagnostic(
+        fmt::format("these threads did not stop, so gdb shows wrong values for these registers:\n{}",
+                    trim_text(registers)));
   if (access(program.c_str(), R_OK) != 0)
     print_diagnostic(fmt::format("this host lacks the rank's program {}; name a copy with --program",
                                  quote_json(program)));

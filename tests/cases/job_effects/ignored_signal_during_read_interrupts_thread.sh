@@ -1,7 +1,6 @@
 #!/bin/bash
 # A rank ignores SIGALRM, which its child sends 1,000 times a second. Its main thread computes, and another thread waits
 # in epoll_wait. Reads of `variables` must not make that call fail with EINTR.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g << 'END'
@@ -31,5 +30,5 @@ with tgfs.Session() as session:
         session.read(f"nodes/login/proc/@{sys.argv[1]}/{sys.argv[2]}")
         read_count += 1
 print("read_count:", read_count)' "${rank_pids[0]}" "$( ((trigger)) && echo variables || echo status)"
-check_known_issue expect_status 0
-check_known_issue expect_equal "failed calls ($output)" '' "$(< program.log)"
+expect_status 0
+expect_equal "failed calls ($output)" '' "$(< program.log)"

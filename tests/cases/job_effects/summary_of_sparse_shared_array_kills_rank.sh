@@ -3,7 +3,6 @@
 # read of `summaries/` must not allocate the untouched pages, after which the rank's next store gets SIGBUS. A read of
 # `core` avoids that.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 ulimit -c 0
@@ -33,4 +32,4 @@ run_command df -m /dev/shm
 touch may_continue
 rank_status=0
 wait "${rank_pids[0]}" || rank_status=$?
-check_known_issue expect_equal 'exit status of the rank' 0 "$rank_status"
+expect_equal 'exit status of the rank' 0 "$rank_status"

@@ -1,7 +1,6 @@
 #!/bin/bash
 # The main thread computes, and Linux gives it each SIGALRM of an interval timer. Reads of `variables` must not make the
 # handler run in another thread, whose sleep then ends with EINTR.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g << 'END'
@@ -29,6 +28,6 @@ with tgfs.Session() as session:
     for _ in range(1500):
         session.read("jobs/job/@0/" + sys.argv[1])
         time.sleep(0.002)' "$( ((trigger)) && echo variables || echo status)"
-check_known_issue expect_status 0
+expect_status 0
 # Linux also diverts a signal from a preempted thread that has one pending, which is rare at this rate.
-check_known_issue expect_at_most 'diverted signals in 1,500 reads' 3 "$(wc -l < program.log)"
+expect_at_most 'diverted signals in 1,500 reads' 3 "$(wc -l < program.log)"

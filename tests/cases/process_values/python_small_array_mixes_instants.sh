@@ -3,7 +3,6 @@
 # elements of an array in turn. Another thread wakes twice a second. At any instant, the extremes differ by at most 1.
 # The Python values of a read are from one instant, or the read fails; only arrays above 4,096 elements are excepted.
 # packages: python3-numpy
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c kernel.so -O2 -shared -fPIC << 'END'
@@ -31,4 +30,4 @@ with tgfs.Session() as session:
             spreads[int(fields["max"]) - int(fields["min"])] += 1
 print("reads by max - min:", sorted(spreads.items()))
 print("mixed_count:", sum(count for spread, count in spreads.items() if spread > 1))'
-check_known_issue expect_output '^mixed_count: 0$'
+expect_output '^mixed_count: 0$'

@@ -25,6 +25,7 @@ void* wait_for_events(void* argument) {
     if (epoll_wait(descriptor, &event, 1, -1) < 0) dprintf(1, "epoll_wait: %m\n");
 }
 int main(void) {
+  static int needs_stop __attribute__((used)); // `variables` cannot take it from a sample.
   pthread_t thread;
   pipe(pipe_descriptors);
   if (fork() == 0) for (;; usleep(1000)) read(pipe_descriptors[0], checkpoint, 4096);

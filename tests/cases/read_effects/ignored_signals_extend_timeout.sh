@@ -88,6 +88,7 @@ void* wait_for_timeouts(void* argument) {
   for (;;) dprintf(2, "%d\n", epoll_wait(descriptor, &event, 1, 3600000));
 }
 int main(void) {
+  static int needs_stop __attribute__((used)); // `variables` cannot take it from a sample.
   pthread_t worker;
   sigset_t signals;
   sigemptyset(&signals);

@@ -13,6 +13,7 @@ CC=mpicc.openmpi compile_c program -g -O2 -DRUNS_COMMANDS=$trigger << 'END'
 volatile int is_done;
 void* run_monitor(void* argument) { for (;;) RUNS_COMMANDS ? system("sleep 0.5") : usleep(500000); }
 int main(void) {
+  static int needs_stop __attribute__((used)); // `variables` cannot take it from a sample.
   int rank, thread_level;
   pthread_t monitor;
   MPI_Init_thread(0, 0, MPI_THREAD_FUNNELED, &thread_level);

@@ -3,7 +3,7 @@
 # stop for as long as the node server is paused.
 . "$CASE_COMMON"
 trigger=1
-compile_c spin <<< 'int main(void) { for (;;); }'
+compile_c spin -g <<< 'int main(void) { static int needs_stop __attribute__((used)); for (;;); }'
 start_job 1 ./spin
 start_session
 if ((trigger)); then file_name=variables; else file_name=stack; fi

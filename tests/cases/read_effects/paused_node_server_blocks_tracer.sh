@@ -3,7 +3,7 @@
 # rank is still in a tracing stop. With trigger=0 the node server resumes before the check.
 . "$CASE_COMMON"
 trigger=1
-compile_c program -g <<< 'int main(void) { for (;;); }'
+compile_c program -g <<< 'int main(void) { static int needs_stop __attribute__((used)); for (;;); }'
 start_job 3 ./program
 start_session
 cat > client.py << 'END'

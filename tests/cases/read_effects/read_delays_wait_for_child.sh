@@ -21,6 +21,7 @@ void* run_children(void* argument) {
   }
 }
 int main(void) {
+  static int needs_stop __attribute__((used)); // `variables` cannot take it from a sample.
   static char buffer[1 << 20];
   struct iovec segments[1024];
   for (int index = 0; index < 1024; index++) segments[index] = (struct iovec){buffer, sizeof buffer};

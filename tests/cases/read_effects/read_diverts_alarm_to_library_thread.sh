@@ -14,6 +14,7 @@ CC=mpicc.openmpi compile_c program -g -O1 << 'END'
 volatile pid_t handler_thread_id;
 void handle_alarm(int signal_number) { handler_thread_id = gettid(); }
 int main(void) {
+  static int needs_stop __attribute__((used)); // `variables` cannot take it from a sample.
   MPI_Init(0, 0);
   sigaction(SIGALRM, &(struct sigaction){.sa_handler = handle_alarm}, 0);
   dprintf(1, "started\n");

@@ -11,6 +11,7 @@ compile_c program -g -O1 << 'END'
 #include <unistd.h>
 void* compute_forever(void* argument) { for (;;); }
 int main(void) {
+  static int needs_stop __attribute__((used)); // `variables` cannot take it from a sample.
   pthread_t worker;
   pthread_create(&worker, 0, compute_forever, 0);
   for (int status;; usleep(1000)) {

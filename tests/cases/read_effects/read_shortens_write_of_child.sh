@@ -11,6 +11,7 @@ compile_c program -g -O1 << 'END'
 char checkpoint[1 << 17];
 void* wait_forever(void* argument) { for (;;) pause(); }
 int main(void) {
+  static int needs_stop __attribute__((used)); // `variables` cannot take it from a sample.
   int pipe_descriptors[2];
   pipe(pipe_descriptors);
   if (fork() == 0) for (;; usleep(200)) read(pipe_descriptors[0], checkpoint, 32768);

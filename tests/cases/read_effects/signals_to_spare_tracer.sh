@@ -1,7 +1,7 @@
 #!/bin/bash
 # A read that stops a thread leaves an idle tgfs-tracer. No signal to it fails the next read, and it ends with the session.
 . "$CASE_COMMON"
-compile_c program -g <<< 'int main(void) { for (volatile int step = 7;;); }'
+compile_c program -g <<< 'int main(void) { static int step; for (;;) step = 7; }'
 start_job 1 ./program
 start_session
 # The case has its own PID namespace.
@@ -14,9 +14,10 @@ has_idle_tracer() {
   [[ -n $tracer_pids ]] && is_untraced "${rank_pids[0]}" || return 1
   for pid in $tracer_pids; do grep -qs futex "/proc/$pid/wchan" || return 1; done
 }
-has_taken_signal() { if [[ $signal == STOP ]]; then has_states T "$1"; else [[ ! -e /proc/$1 ]]; fi; }
-read_step() { run_tgfs read jobs/job/0/values/step; }
-wait_until eval 'read_step; has_output "^7$"'
+# The node server continues a stopped one, in which SIGCONT then stays blocked.
+has_taken_signal() { if [[ $signal == STOP ]]; then grep -q 'ShdPnd:.0*20000$' "/proc/$1/status" && has_states S "$1"; else [[ ! -e /proc/$1 ]]; fi; }
+read_step() { run_tgfs read jobs/job/0/variables; }
+wait_until eval 'read_step; has_output "^main.step: 7$"'
 for signal in STOP TERM KILL; do
   wait_until has_idle_tracer
   for pid in $tracer_pids; do
@@ -25,9 +26,7 @@ for signal in STOP TERM KILL; do
   done
   read_step
   expect_status 0
-  expect_output '^7$'
-  # The read has continued only the tracer that it took.
-  for pid in $tracer_pids; do kill -CONT "$pid" 2> /dev/null || true; done
+  expect_output '^main.step: 7$'
 done
 wait_until has_tracer
 run_tgfs down

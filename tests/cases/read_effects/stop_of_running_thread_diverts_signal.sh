@@ -1,6 +1,7 @@
 #!/bin/bash
 # A rank's main thread computes, beside a helper thread. A timer keeps sending SIGALRM, which Linux gives to the main thread,
-# also while tgfs reads `registers`. With trigger=0 the reads are of `status`.
+# also while tgfs stops it for `variables`. With trigger=0 the reads are of `status`.
+# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 << 'END'
@@ -15,6 +16,7 @@ void handle_signal(int number) {
 }
 void* run_helper(void* argument) { for (needs_timer = 1;;) pause(); }
 int main(void) {
+  static int needs_stop __attribute__((used)); // `variables` cannot take it from a sample.
   pthread_t helper;
   signal(SIGALRM, handle_signal);
   pthread_create(&helper, 0, run_helper, 0);
@@ -23,6 +25,6 @@ int main(void) {
 END
 start_job 1 ./program > log
 start_session
-if ((trigger)); then file_name=registers; else file_name=status; fi
+if ((trigger)); then file_name=variables; else file_name=status; fi
 poll_until 2 eval "tgfs read jobs/job/0/$file_name > /dev/null; test -s log" || true
-expect_equal 'diverted signals' 0 "$(wc -l < log)"
+check_known_issue expect_equal 'diverted signals' 0 "$(wc -l < log)"

@@ -1,6 +1,7 @@
 #!/bin/bash
 # A rank ignores SIGUSR1, which another process keeps sending. Its main thread computes, and a worker sleeps in epoll_wait,
-# which never returns, also while tgfs reads `registers`. With trigger=0 the reads are of `status`.
+# which never returns, also while tgfs stops it for `variables`. With trigger=0 the reads are of `status`.
+# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 << 'END'
@@ -16,6 +17,7 @@ void* wait_for_events(void* argument) {
     if (epoll_wait(descriptor, &event, 1, -1) < 0) dprintf(1, "epoll_wait: %m\n");
 }
 int main(void) {
+  static int needs_stop __attribute__((used)); // `variables` cannot take it from a sample.
   pthread_t worker;
   signal(SIGUSR1, SIG_IGN);
   pthread_create(&worker, 0, wait_for_events, 0);
@@ -26,6 +28,6 @@ start_job 1 ./program > log
 wait_until test -e ready
 start_session
 while kill -USR1 "${rank_pids[0]}"; do sleep 0.001; done &
-if ((trigger)); then file_name=registers; else file_name=status; fi
-poll_until 2 eval "tgfs read jobs/job/0/$file_name > /dev/null; test -s log" || true
-expect_equal 'first early return' '' "$(head -1 log)"
+if ((trigger)); then file_name=variables; else file_name=status; fi
+poll_until 5 eval "tgfs read jobs/job/0/$file_name > /dev/null; test -s log" || true
+check_known_issue expect_equal 'first early return' '' "$(head -1 log)"

@@ -10,6 +10,7 @@ compile_c program -g -O1 << 'END'
 #include <unistd.h>
 void compute_step(void) { for (volatile int index = 0; index < 50000; index++); }
 int main(int argument_count, char** arguments) {
+  static int needs_stop __attribute__((used)); // `variables` cannot take it from a sample.
   sigset_t signals;
   sigfillset(&signals);
   int descriptor = argument_count > 1 ? signalfd(-1, &signals, SFD_NONBLOCK) : -1;

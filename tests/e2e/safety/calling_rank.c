@@ -200,6 +200,7 @@ static void* replace_program(void* signals) {
 }
 
 int main(int argument_count, char** arguments) {
+  static int needs_stop __attribute__((used));  // `variables` cannot take it from a sample.
   prctl(PR_SET_PTRACER, PR_SET_PTRACER_ANY);
   call = arguments[1];
   size = strstr(call, "mmsg") ? kMessageCount * kMessageBytes : strtoul(arguments[3], NULL, 10);

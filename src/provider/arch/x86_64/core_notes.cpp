@@ -11,7 +11,8 @@ std::vector<CoreNote> make_register_notes(const UserRegisters& /*registers*/) { 
 
 UserRegisters make_user_registers(const Registers& registers, std::optional<uint64_t> system_call,
                                   uint64_t thread_pointer) {
-  UserRegisters result{{.orig_rax = system_call.value_or(UINT64_MAX), .fs_base = thread_pointer}, thread_pointer};
+  UserRegisters result{{.orig_rax = system_call.value_or(UINT64_MAX), .fs_base = thread_pointer},
+                       thread_pointer};
   user_regs_struct& values = result.general;
   const std::array fields = {&values.rax, &values.rdx, &values.rcx, &values.rbx, &values.rsi, &values.rdi,
                              &values.rbp, &values.rsp, &values.r8,  &values.r9,  &values.r10, &values.r11,

@@ -64,11 +64,6 @@ bool is_movable(const Mapping& mapping, const MappedFile& file) {
          std::ranges::count_if(file.code->get_image().segments, starts_in_mapping) > 1;
 }
 
-const Mapping* find_mapping(const std::vector<Mapping>& mappings, uint64_t address) {
-  const auto found = std::ranges::upper_bound(mappings, address, {}, &Mapping::end);
-  return found != mappings.end() && found->start <= address ? &*found : nullptr;
-}
-
 // A main thread that has exited has no memory. Depending on the kernel, the open fails or gives an empty
 // file.
 Result<RemoteMemory> open_memory(const Process& process) {
@@ -213,7 +208,8 @@ std::optional<std::string> AddressSpace::read_loader_data() const {
   }
   lock.unlock();
   std::string data(segment->size, '\0');
-  if (memory_->read_bytes(segment->address, std::as_writable_bytes(std::span(data))) != data.size())
+  if (memory_->read_bytes(segment->address, std::as_writable_bytes(std::span(data)), PageAccess::kDirect) !=
+      data.size())
     return std::nullopt;
   return data;
 }
@@ -227,8 +223,8 @@ bool AddressSpace::is_still_loaded(const unwind::LoadedFile& file) {
   if (pages == epoch_.verified_pages) return true;
   const auto& mapped = static_cast<const MappedFile&>(file);
   // The fingerprint alone would accept a file that was replaced and loaded again.
-  const bool is_loaded =
-      memory_->read_with_timeout(mapped.fingerprint_address, mapped.fingerprint.size()) == mapped.fingerprint;
+  const bool is_loaded = memory_->read_with_timeout(mapped.fingerprint_address, mapped.fingerprint.size(),
+                                                    PageAccess::kDirect) == mapped.fingerprint;
   if (is_code_pinned_ != nullptr && read_fault_count() != epoch_.fault_count && !(*is_code_pinned_)())
     has_code_changed_ = true;
   if (is_loaded && !has_code_changed_) epoch_.verified_pages = pages;
@@ -361,7 +357,8 @@ std::optional<unwind::CodeRegion> AddressSpace::find_region(uint64_t address) {
     epoch_.has_movable_code = true;
     const MappedFile& file = **slot.file;
     if (!has_mapping(*mapping) ||
-        memory_->read_with_timeout(file.fingerprint_address, file.fingerprint.size()) != file.fingerprint) {
+        memory_->read_with_timeout(file.fingerprint_address, file.fingerprint.size(), PageAccess::kDirect) !=
+            file.fingerprint) {
       has_code_changed_ = true;
       const std::lock_guard lock(layout_->mutex);
       *shared_slot = {};
@@ -403,7 +400,8 @@ bool AddressSpace::is_current(const Mapping& mapping, CodeLayout::Slot& slot) {
   if (slot.check.fault_count == epoch_.fault_count) return true;
   const MappedFile* file = slot.file.value_or(nullptr).get();
   if (file == nullptr) return layout_->has_mapping_query && mapping.inode == 0;
-  if (memory_->read_with_timeout(file->fingerprint_address, file->fingerprint.size()) != file->fingerprint)
+  if (memory_->read_with_timeout(file->fingerprint_address, file->fingerprint.size(), PageAccess::kDirect) !=
+      file->fingerprint)
     return false;
   // Nothing in memory identifies a file without a build ID.
   return file->code->get_image().build_id.empty()

@@ -79,7 +79,7 @@ class AddressSpace : public unwind::CodeMap {
   ModuleCache& modules_;
   std::shared_ptr<CodeLayout> layout_;
   std::unique_ptr<RemoteMemory> memory_ = std::make_unique<RemoteMemory>(layout_->memory);
-  PageCache pages_{*memory_};
+  PageCache pages_{*memory_, PageAccess::kDirect};
   bool has_earlier_descriptors_ = true;
   std::string mount_namespace_;
   std::map<std::pair<uint64_t, uint64_t>, InodePointer> inodes_;  // By device and number.

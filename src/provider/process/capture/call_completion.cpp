@@ -354,7 +354,7 @@ bool CallCompletion::select_remaining_segments(arch::SystemCall& remainder) {
   // The name and the control messages have gone with the first bytes.
   remainder.arguments[1] = scratch_address;
   return write_tracee_value(thread_id_, scratch_address,
-                      msghdr{.msg_iov = std::bit_cast<iovec*>(address), .msg_iovlen = segments.size()});
+                            msghdr{.msg_iov = std::bit_cast<iovec*>(address), .msg_iovlen = segments.size()});
 }
 
 // Drops the signal of the stop, which has no effect.

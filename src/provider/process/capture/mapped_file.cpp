@@ -109,8 +109,9 @@ void MappedFile::load_version() const {
 }
 
 std::unique_ptr<unwind::Memory> MappedFile::open_memory() const {
-  auto memory = Process::open(thread_id).and_then(
-      [this](const ProcessPointer& process) { return RemoteMemory::open(*process, thread_id); });
+  auto memory = Process::open(thread_id).and_then([this](const ProcessPointer& process) {
+    return RemoteMemory::open(*process, thread_id, PageAccess::kDirect);
+  });
   const auto image = memory ? unwind::read_elf_image(*memory, base_address) : std::nullopt;
   if (!image || image->serialize_headers() != code->get_image().serialize_headers()) return nullptr;
   return std::make_unique<RemoteMemory>(std::move(*memory));

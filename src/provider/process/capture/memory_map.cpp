@@ -4,6 +4,7 @@
 #include <sys/ioctl.h>
 #include <sys/sysmacros.h>
 
+#include <algorithm>
 #include <array>
 #include <climits>
 
@@ -71,6 +72,11 @@ std::vector<Mapping> parse_mappings(std::string_view text) {
   std::vector<Mapping> mappings;
   for (const std::string_view line : split_fields(text, '\n')) mappings.push_back(parse_mapping(line));
   return mappings;
+}
+
+const Mapping* find_mapping(const std::vector<Mapping>& mappings, uint64_t address) {
+  const auto found = std::ranges::upper_bound(mappings, address, {}, &Mapping::end);
+  return found != mappings.end() && found->start <= address ? &*found : nullptr;
 }
 
 Result<Mapping> query_mapping(const FileDescriptor& maps_file, uint64_t address) {

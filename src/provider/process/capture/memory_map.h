@@ -22,6 +22,9 @@ struct Mapping {
 // Parses the text of /proc/PID/maps.
 std::vector<Mapping> parse_mappings(std::string_view text);
 
+// `mappings` is sorted. Returns null if none contains `address`.
+const Mapping* find_mapping(const std::vector<Mapping>& mappings, uint64_t address);
+
 // Returns the mapping that contains `address` without formatting all the others (PROCMAP_QUERY). Returns
 // ENOENT if there is none, and ENOTTY before Linux 6.11.
 Result<Mapping> query_mapping(const FileDescriptor& maps_file, uint64_t address);

@@ -8,7 +8,7 @@ constexpr size_t kMaxExpectedRangeCount = 256;
 
 void PageCache::prefetch_ranges(std::span<const Range> ranges) {
   if (ranges.empty()) return;
-  std::string_view bytes = buffers_.emplace_front(source_->read_ranges(ranges));
+  std::string_view bytes = buffers_.emplace_front(source_->read_ranges(ranges, PageAccess::kDirect));
   pages_.reserve(ranges.size());
   for (const Range& range : ranges) {
     if (bytes.size() < range.end - range.begin) break;
@@ -29,7 +29,7 @@ size_t PageCache::read_bytes(uint64_t address, std::span<std::byte> buffer) {
     if (range.begin < page.copied_range.begin || range.end > page.copied_range.end) {
       ++miss_count_;
       page.copied_range = {start, start + kPageBytes};
-      page.bytes = buffers_.emplace_front(source_->read_with_timeout(start, kPageBytes));
+      page.bytes = buffers_.emplace_front(source_->read_with_timeout(start, kPageBytes, access_));
     }
     if (page.bytes.empty()) {
       ++failed_read_count_;

@@ -12,7 +12,8 @@ namespace tgfs::process {
 // Reads each page once, with the timeout of `source`. Holds at most 2 MiB.
 class PageCache : public unwind::Memory {
  public:
-  explicit PageCache(RemoteMemory& source) : source_(&source) {}
+  explicit PageCache(RemoteMemory& source, PageAccess access = PageAccess::kGuarded)
+      : source_(&source), access_(access) {}
 
   // Reads `ranges`, from `list_used_ranges` of an earlier cache, in one system call. Replaces no page.
   void prefetch_ranges(std::span<const Range> ranges);
@@ -30,6 +31,7 @@ class PageCache : public unwind::Memory {
   };
 
   RemoteMemory* source_;
+  PageAccess access_;
   std::forward_list<std::string> buffers_;
   absl::flat_hash_map<uint64_t, Page> pages_;
   size_t miss_count_ = 0;

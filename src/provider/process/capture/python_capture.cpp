@@ -185,8 +185,11 @@ Status PythonCapture::read_objects(const ObjectHook& hook, TimePoint deadline,
   if (!interpreter) return {};
   RemoteMemory& memory = address_space_.get_memory();
   std::vector<pid_t> writers;
+  bool pauses_all_threads = false;
   const auto list_threads = [&] {
-    return find_threads(writers = python::list_writing_threads(*interpreter, memory));
+    writers = python::list_writing_threads(*interpreter, memory);
+    return pauses_all_threads ? process_.list_threads().value_or(std::vector<pid_t>())
+                              : find_threads(writers);
   };
   const auto read = [&] {
     bool is_consistent = false;
@@ -194,7 +197,9 @@ Status PythonCapture::read_objects(const ObjectHook& hook, TimePoint deadline,
     record_frames(thread_id.value_or(process_.get_pid()),
                   [&](pid_t /*thread_id*/, python::ObjectReader& reader, const python::Stack& stack) {
                     hook(reader, stack, python::find_main_interpreter(*interpreter, memory));
-                    is_consistent = !reader.has_seen_partial_update();
+                    const bool lacks_pause =
+                        reader.has_read_buffer() && !std::exchange(pauses_all_threads, true);
+                    is_consistent = !reader.has_seen_partial_update() && !lacks_pause;
                   });
     return memory.is_released() ||
            (is_consistent && writers == python::list_writing_threads(*interpreter, memory));

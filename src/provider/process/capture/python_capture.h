@@ -43,7 +43,8 @@ class PythonCapture {
                                                       const SnapshotHook& snapshot_hook = {},
                                                       const CaptureOptions& options = {});
 
-  // No thread runs Python code during the last call of `hook`, which by default gets the main thread.
+  // No thread runs Python code during the last call of `hook`, which by default gets the main thread. If it
+  // reads a buffer, no thread runs at all.
   Status read_objects(const ObjectHook& hook, TimePoint deadline, std::optional<pid_t> thread_id = {});
 
   std::optional<python::Gil> read_gil();

@@ -59,7 +59,8 @@ class RestartProof {
       case SYS_nanosleep:
         return is_sleep_restartable(arguments[0], arguments[1], result);
       case SYS_clock_nanosleep:
-        return (arguments[1] & TIMER_ABSTIME) != 0 || is_sleep_restartable(arguments[2], arguments[3], result);
+        return (arguments[1] & TIMER_ABSTIME) != 0 ||
+               is_sleep_restartable(arguments[2], arguments[3], result);
 #ifdef SYS_poll
       case SYS_poll:
         return is_brief_timeout(arguments[2]) ||
@@ -69,7 +70,8 @@ class RestartProof {
       case SYS_epoll_wait:
 #endif
       case SYS_epoll_pwait:
-        return is_brief_timeout(arguments[3]) || (static_cast<int>(arguments[3]) < 0 && has_same_descriptors());
+        return is_brief_timeout(arguments[3]) ||
+               (static_cast<int>(arguments[3]) < 0 && has_same_descriptors());
       // Like select, these store their remaining time in the argument at each return.
       case SYS_ppoll:
         return has_same_files(arguments[1]) || is_brief_interval(arguments[2]);
@@ -98,8 +100,9 @@ class RestartProof {
 
   // A seccomp filter may refuse restart_syscall, so the tracer then repeats the call from its beginning.
   bool keeps_deadline() const {
-    return is_continued_ ||
-           !read_tracee_status(thread_id_).value_or(ThreadStatus{.has_seccomp_filter = true}).has_seccomp_filter;
+    return is_continued_ || !read_tracee_status(thread_id_)
+                                 .value_or(ThreadStatus{.has_seccomp_filter = true})
+                                 .has_seccomp_filter;
   }
 
   // A restart looks each descriptor up again, which another thread may have closed or replaced, even one that

@@ -32,18 +32,18 @@ std::string_view StackCopy::find_bytes(uint64_t address) const {
   return std::string_view(range->second).substr(std::min(address - range->first, range->second.size()));
 }
 
-std::string StackCopy::read_range(uint64_t address, size_t size) const {
+std::string StackCopy::read_range(uint64_t address, size_t size, PageAccess access) const {
   std::string bytes(size, '\0');
-  bytes.resize(source_->read_bytes(address, std::as_writable_bytes(std::span(bytes))));
+  bytes.resize(source_->read_bytes(address, std::as_writable_bytes(std::span(bytes)), access));
   return bytes;
 }
 
-void StackCopy::add_range(uint64_t address, size_t size) {
+void StackCopy::add_range(uint64_t address, size_t size, PageAccess access) {
   for (const uint64_t end = address + size; address < end; address += find_bytes(address).size()) {
     if (!find_bytes(address).empty()) continue;
     const auto next = ranges_.upper_bound(address);
     size = (next == ranges_.end() ? end : std::min(end, next->first)) - address;
-    std::string bytes = reserve_bytes(size) ? read_range(address, size) : "";
+    std::string bytes = reserve_bytes(size) ? read_range(address, size, access) : "";
     if (bytes.empty()) return;
     byte_count_ += bytes.size();
     ranges_.emplace(address, std::move(bytes));
@@ -53,7 +53,7 @@ void StackCopy::add_range(uint64_t address, size_t size) {
 // The mapping above a thread's stack is often a file's, and a read of its pages would wait for the file
 // system.
 void StackCopy::add_resident_range(uint64_t address, size_t max_size) {
-  add_range(address, source_->count_resident_bytes(address, max_size));
+  add_range(address, source_->count_resident_bytes(address, max_size), PageAccess::kDirect);
 }
 
 void StackCopy::copy_stack(uint64_t stack_pointer, uint64_t expected_end) {
@@ -61,7 +61,7 @@ void StackCopy::copy_stack(uint64_t stack_pointer, uint64_t expected_end) {
   for (const auto& [start, bytes] : ranges_) previous_ranges.emplace_back(start, bytes.size());
   clear_ranges();
   const uint64_t top = stack_pointer - kRedZoneBytes;
-  if (expected_end - stack_pointer <= kRangeBytes) add_range(top, expected_end - top);
+  if (expected_end - stack_pointer <= kRangeBytes) add_range(top, expected_end - top, PageAccess::kDirect);
   if (ranges_.empty()) add_resident_range(top);
   if (ranges_.empty()) add_resident_range(stack_pointer);
   for (const auto& [start, size] : previous_ranges) add_range(start, size);

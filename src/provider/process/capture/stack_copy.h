@@ -47,10 +47,10 @@ class StackCopy : public unwind::Memory {
   bool reserve_bytes(size_t size);
   // Returns the bytes from `address` to the end of its range.
   std::string_view find_bytes(uint64_t address) const;
-  std::string read_range(uint64_t address, size_t size) const;
+  std::string read_range(uint64_t address, size_t size, PageAccess access = PageAccess::kGuarded) const;
   // Adds resident pages from `address` on, up to the next range.
   void add_resident_range(uint64_t address, size_t max_size = kRangeBytes);
-  void add_range(uint64_t address, size_t size);
+  void add_range(uint64_t address, size_t size, PageAccess access = PageAccess::kGuarded);
   std::string_view serve_miss(uint64_t address, size_t size);
 
   RemoteMemory* source_;

@@ -50,7 +50,7 @@ class PausedThread {
   SnapshotTaker taker;
   uint64_t stop_count = 0;
   bool was_left_asleep = false;  // In its last snapshot, despite `interrupts_sleep`.
-  int wakeup_count = 0;  // Of the checks in which it was the first thread to be found awake.
+  int wakeup_count = 0;          // Of the checks in which it was the first thread to be found awake.
 
  private:
   ThreadStatus read_status() const {
@@ -216,7 +216,8 @@ Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid
                               .avoids_timer = interrupts_sleep,
                               .has_concurrent_stops = attempt > 0 && count > 1,
                               .deadline = attempt_deadline};
-      phases[interrupts_sleep && !thread.was_left_asleep ? 1 : (thread.wakeup_count > 0 ? 2 : 0)].push_back(&thread);
+      phases[interrupts_sleep && !thread.was_left_asleep ? 1 : (thread.wakeup_count > 0 ? 2 : 0)].push_back(
+          &thread);
     }
     std::ranges::sort(phases[2], {}, &PausedThread::wakeup_count);
     std::vector<PausedThread*> paused;

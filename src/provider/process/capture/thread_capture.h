@@ -40,8 +40,8 @@ CaptureResult capture_threads(AddressSpace& address_space, ThreadSelection selec
                               const ThreadVisitor& is_acceptable = {});
 
 // Calls `read` until it has returned true while none of the threads from the preceding `list_threads` has
-// run. Running threads are stopped, as are those that keep waking in restartable calls. EAGAIN means that no attempt has
-// succeeded.
+// run. Running threads are stopped, as are those that keep waking in restartable calls. EAGAIN means that no
+// attempt has succeeded.
 Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid_t>()> list_threads,
                         absl::FunctionRef<bool()> read, TimePoint deadline);
 

@@ -88,7 +88,8 @@ StepTask<Status> SnapshotTaker::take_snapshot() {
       timer_.reset();
     } else if (stop_) {
       // The caller's other tasks join the same tracer.
-      if (!options.awaits_wakeup || has_restartable_call_ || (options.interrupts_sleep && !snapshot.blocked_context))
+      if (!options.awaits_wakeup || has_restartable_call_ ||
+          (options.interrupts_sleep && !snapshot.blocked_context))
         co_yield kImmediately;
       options.awaits_wakeup = false;
       while (stop_->poll_state() == ThreadStop::State::kWaiting && Clock::now() < attempt_deadline)
@@ -145,7 +146,8 @@ Result<bool> SnapshotTaker::start_attempt() {
   has_restartable_call_ = false;
   // The timer rarely fires in a thread that runs only briefly.
   const bool uses_timer =
-      !((options.awaits_wakeup || options.avoids_timer) && arch::kCanAlwaysCompleteCalls) && !stays_in_kernel();
+      !((options.awaits_wakeup || options.avoids_timer) && arch::kCanAlwaysCompleteCalls) &&
+      !stays_in_kernel();
   // Arming the timer is harmless in any state, so a thread that was running needs no check first.
   if (uses_timer && record->was_sampled && request_sample()) return false;
   const auto status = read_thread_status(process_, thread_id_);
@@ -170,7 +172,8 @@ Result<bool> SnapshotTaker::start_attempt() {
     const bool is_traceable = thread.state == 'T' ? options.traces_stopped_thread || options.keeps_registers
                                                   : plan_stop_of_sleeper(*context);
     // Only the stop gives all registers, and the other tracer may be about to detach.
-    if (is_traced && has_restartable_call_ && options.keeps_registers && attempt_time - start_time_ < kRefusalTimeout)
+    if (is_traced && has_restartable_call_ && options.keeps_registers &&
+        attempt_time - start_time_ < kRefusalTimeout)
       return false;
     if (is_traced || !is_traceable) return copy_sleeping_thread(polling_time);
   } else if (thread.state != 'R') {
@@ -181,7 +184,9 @@ Result<bool> SnapshotTaker::start_attempt() {
     if (context) return copy_sleeping_thread(polling_time);
     return make_error(EBUSY, "the process is a tgfs daemon, which is never stopped");
   }
-  return thread.state == 'T' || options.forbids_stop ? start_stop(0) : request_stop(has_slept, uses_timer && !has_restartable_call_);
+  return thread.state == 'T' || options.forbids_stop
+             ? start_stop(0)
+             : request_stop(has_slept, uses_timer && !has_restartable_call_);
 }
 
 bool SnapshotTaker::plan_stop_of_sleeper(const BlockedContext& context) {
@@ -226,7 +231,8 @@ bool SnapshotTaker::has_observed_signal_mask() {
 
 // Returns false if the thread needs a stop.
 bool SnapshotTaker::request_sample() {
-  if (options.needs_stop || options.keeps_registers || (hook_ != nullptr && *hook_)) return false;
+  const bool needs_more_than_sample = options.keeps_registers || (hook_ != nullptr && *hook_);
+  if (options.needs_stop || (needs_more_than_sample && options.sample_copy == nullptr)) return false;
   timer_ = record->timer.take_timer(process_, thread_id_, TimerUse::kSample).value_or(nullptr);
   if (timer_ && !(timer_->can_sample() && timer_->arm(0))) timer_.reset();
   return timer_ != nullptr;
@@ -237,6 +243,7 @@ bool SnapshotTaker::copy_sample() {
   if (!sample) return false;
   snapshot.registers = sample->registers;
   record->sampled_cpu = sample->cpu;
+  if (options.sample_copy != nullptr) options.sample_copy->copy_sample(*sample);
   if (stack_ != nullptr) stack_->copy_sample(std::move(*sample));
   return true;
 }
@@ -297,7 +304,8 @@ Result<bool> SnapshotTaker::start_stop(int signal_number) {
       .needs_vector_registers = options.keeps_registers,
       .max_pause = max_pause,
       // The exit of a child that was just forked could coincide with that of a tracer that gives up.
-      .max_sleep = options.awaits_wakeup || options.avoids_timer || has_bystanders_ ? kMaxAwaitedSleep : Duration(),
+      .max_sleep =
+          options.awaits_wakeup || options.avoids_timer || has_bystanders_ ? kMaxAwaitedSleep : Duration(),
       .interrupts_sleep = options.interrupts_sleep});
   return false;
 }

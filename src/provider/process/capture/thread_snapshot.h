@@ -37,20 +37,22 @@ struct CaptureOptions {
   bool keeps_registers = false;    // Those of each frame, and the vector registers.
   // Stops a running thread, instead of taking a sample. Implied by a hook, and by `keeps_registers`.
   bool needs_stop = false;
+  // Allows a sample despite both, and gets its stack instead of a call of the hook.
+  StackCopy* sample_copy = nullptr;
   // Traces a thread that a signal has stopped, for its registers. Implied by `keeps_registers`.
   bool traces_stopped_thread = false;
-  // Waits briefly for a thread that sleeps outside a transfer to run, and stops it then. Such a stop shares no
-  // tracer.
+  // Waits briefly for a thread that sleeps outside a transfer to run, and stops it then. Such a stop shares
+  // no tracer.
   bool awaits_wakeup = false;
-  bool interrupts_sleep = false;  // Stops a sleeping thread if its call is proven to restart.
-  bool avoids_timer = false;      // For a thread that runs only briefly. Implied by `awaits_wakeup`.
+  bool interrupts_sleep = false;      // Stops a sleeping thread if its call is proven to restart.
+  bool avoids_timer = false;          // For a thread that runs only briefly. Implied by `awaits_wakeup`.
   bool has_concurrent_stops = false;  // Other tracers need the process's other threads meanwhile.
   bool forbids_stop = false;          // Fails with ECANCELED instead.
   bool defers_release = false;        // Stopped threads may resume just after the capture has finished.
   TimePoint deadline = kNever;
 };
 
-// Has three sources: the memory of a sleeping thread, a sample from a UserModeTimer, and a ptrace stop. 
+// Has three sources: the memory of a sleeping thread, a sample from a UserModeTimer, and a ptrace stop.
 class SnapshotTaker {
  public:
   SnapshotTaker(CaptureTarget& target, pid_t thread_id, const CaptureOptions& initial_options,

@@ -4,7 +4,6 @@
 #include <sys/procfs.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/common/core_format.h"
 #include "provider/arch/core_notes.h"
@@ -68,11 +67,12 @@ void append_thread_notes(std::string& notes, pid_t namespace_id, const StoppedRe
 // unwinder has derived, and the return address. If a frame below has changed either register, the debugger
 // takes the value from that frame instead.
 unwind::Registers add_unwound_registers(unwind::Registers registers, const unwind::Stack& stack) {
-  for (size_t depth = 0; const unwind::Frame& frame : std::views::reverse(stack.frames)) {
-    if (!frame.registers) continue;
-    if (!registers[arch::kFramePointer]) registers[arch::kFramePointer] = (*frame.registers)[arch::kFramePointer];
-    if (depth++ == 1 && !registers[arch::kReturnAddressColumn])
-      registers[arch::kReturnAddressColumn] = (*frame.registers)[arch::kProgramCounter];
+  for (size_t depth = 0; depth < stack.frames.size(); ++depth) {
+    const auto& values = stack.frames[stack.frames.size() - 1 - depth].registers;
+    if (!values) continue;
+    if (!registers[arch::kFramePointer]) registers[arch::kFramePointer] = (*values)[arch::kFramePointer];
+    if (depth > 0 && !registers[arch::kReturnAddressColumn])
+      registers[arch::kReturnAddressColumn] = (*values)[arch::kProgramCounter];
   }
   return registers;
 }
@@ -111,7 +111,7 @@ Result<std::string> CoreImage::capture_threads(AddressSpace& address_space, Time
       range.begin = snapshot.registers[unwind::kStackPointer].value_or(0);
       if (memory_.count_resident_bytes(range.begin - kRedZoneBytes, 1) != 0) range.begin -= kRedZoneBytes;
       range.end = range.begin + memory_.count_resident_bytes(range.begin, kMaxStackBytes);
-      stack = memory_.read_ranges({&range, 1});
+      stack = memory_.read_ranges({&range, 1}, PageAccess::kDirect);
     };
     const CaptureResult captured = process::capture_threads(
         address_space, ThreadSelection::kMain, copy_stack,
@@ -125,7 +125,8 @@ Result<std::string> CoreImage::capture_threads(AddressSpace& address_space, Time
       if (snapshot.blocked_context) stack.clear();  // A signal has stopped the thread.
     } else {
       unknown_registers += fmt::format("{}:", namespace_id);
-      append_thread_notes(notes, namespace_id, derive_sleeper_registers(captured->front(), memory_, unknown_registers));
+      append_thread_notes(notes, namespace_id,
+                          derive_sleeper_registers(captured->front(), memory_, unknown_registers));
       unknown_registers += '\n';
     }
     if (const Status reserved = reservation_.reserve(notes.size() + (byte_count += stack.size())); !reserved)

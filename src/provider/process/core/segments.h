@@ -17,8 +17,9 @@ struct CoreMemory {
   std::vector<Mapping> file_mappings;  // A debugger reads what `segments` lack from these files.
 };
 
-// Selects what the process has written, its shared memory, its shared mappings of files that it can write, and the
-// headers of its other files, but no device memory and nothing with MADV_DONTDUMP. Omits untouched pages.
+// Selects what the process has written, its shared memory, its shared mappings of files that it can write,
+// and the headers of its other files, but no device memory and nothing with MADV_DONTDUMP. Omits untouched
+// pages.
 Result<CoreMemory> select_core_memory(const Process& process, const RemoteMemory& memory, TimePoint deadline);
 
 }  // namespace tgfs::process

@@ -73,7 +73,7 @@ std::vector<uint64_t> read_resident_words(RemoteMemory& memory, uint64_t start, 
   std::vector<uint64_t> words((end - start) / sizeof(uint64_t));
   for (auto remainder = std::as_writable_bytes(std::span(words)); !remainder.empty();) {
     size_t size = memory.count_resident_bytes(start, remainder.size());
-    if (size > 0) memory.read_bytes(start, remainder.first(size));
+    if (size > 0) memory.read_bytes(start, remainder.first(size), PageAccess::kDirect);
     if (size == 0) size = memory.count_untouched_bytes(start, remainder.size());
     if (size == 0) size = std::min(remainder.size(), kPageBytes - start % kPageBytes);  // It is swapped out.
     start += size;

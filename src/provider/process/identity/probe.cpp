@@ -169,7 +169,7 @@ class ProcessProbe {
   }
 
   Status read_loader_state() {
-    auto file = RemoteMemory::open(process_, thread_id_);
+    auto file = RemoteMemory::open(process_, thread_id_, PageAccess::kDirect);
     if (!file && !is_denied(file.error())) return forward_error(file);
     if (file) memory_.emplace(std::move(*file));
     if (Status status = memory_ ? read_added_claims(*memory_) : Status(); !status) return status;

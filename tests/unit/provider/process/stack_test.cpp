@@ -242,7 +242,7 @@ TEST_F(StackTest, NamesOtherTracer) {
   ASSERT_EQ(ptrace(PTRACE_SEIZE, target.get_pid(), nullptr, nullptr), 0);
   const std::string error =
       fmt::format("EBUSY: the process already has a tracer: process_test (PID {})", getpid());
-  EXPECT_EQ(read_path(target.get_path("variables")), error);
+  EXPECT_EQ(read_path(target.get_path("core")), "EBUSY: thread 0:" + error.substr(error.find(' ')));
   // A sample needs no stop.
   const bool can_sample = prepare_user_mode_timers();
   EXPECT_THAT(read_path(target.get_path("stack")), StartsWith(can_sample ? "_start\n" : error));

@@ -117,6 +117,7 @@ int wait_for_timeout(std::string_view name) {
 }  // namespace
 
 int main(int /*argument_count*/, char** arguments) {
+  [[gnu::used]] static int needs_stop;  // `variables` cannot take it from a sample.
   prctl(PR_SET_PTRACER, PR_SET_PTRACER_ANY);
   const std::string_view mode = arguments[1];
   if (mode == "execute") {
