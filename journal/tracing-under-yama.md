@@ -22,3 +22,12 @@ run, and `tgfs down` and Slurm's step wait for all descendants of a session's re
 
 The anchor is started with an empty environment: with the rank's variables, a node server would take it for that rank.
 The first version crashed there, because `clearenv` leaves `environ` null.
+
+## The anchor's context
+
+A node server below the anchor inherits the mounts, umask, limits and groups of the first job. An unprivileged process cannot enter its caller's mount
+namespace, and a descriptor of the caller's root would not confine absolute links. Refusing every anchor with other mounts would cost all stacks under Slurm's
+`job_container` and in Apptainer. So only an export with another tree there, or a writable one with another group, makes the node server run without the grant.
+
+No design keeps other programs of the user from the ranks. The anchor must serve a session that does not exist yet, so it can hold no secret that the user's
+other programs cannot read, and a session without plug-ins still reads memory through `core`.

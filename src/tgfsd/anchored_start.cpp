@@ -7,17 +7,43 @@
 #include <filesystem>
 
 #include "runtime/anchor/protocol.h"
+#include "tgfsd/anchor_context.h"
 #include "tgfsd/process_setup.h"
 
 namespace tgfs {
+namespace {
 
-std::optional<int> run_below_anchor(std::vector<std::string> arguments) {
-  const auto anchor = process::connect_to_anchor();
-  if (!anchor || anchor->pid == getppid()) return std::nullopt;
+constexpr int kResponseTimeoutMs = 2000;
+
+// The anchor is suspended with its job. It would run a queued request for a node server later, so it first
+// gets that of a rank.
+Status check_response(const process::AnchorPeer& anchor) {
+  pollfd event{anchor.connection.get(), POLLIN};
+  if (process::send_anchor_request(anchor, {}) && poll(&event, 1, kResponseTimeoutMs) == 1) return {};
+  return make_error(ETIMEDOUT, "it did not respond within {} ms", kResponseTimeoutMs);
+}
+
+}  // namespace
+
+std::optional<int> run_below_anchor(std::vector<std::string> arguments,
+                                    const std::vector<std::string>& export_options) {
+  auto anchor = process::connect_to_anchor();
+  if (anchor && anchor->pid == getppid()) apply_settings_variable();
+  const auto exports = parse_exports(export_options);
+  if (!anchor || anchor->pid == getppid() || !exports) return std::nullopt;
+  anchor = check_response(*anchor)
+               .and_then([&] { return check_anchor_context(anchor->pid, *exports); })
+               .and_then(process::connect_to_anchor);
+  if (!anchor) {
+    print_error(fmt::format("running without the tracing anchor, so Yama refuses the stacks: {}",
+                            anchor.error().message));
+    return std::nullopt;
+  }
   std::error_code error;
   process::AnchorRequest request{std::move(arguments), {}, std::filesystem::current_path(error)};
   for (char** variable = environ; *variable != nullptr; ++variable)
     request.environment.emplace_back(*variable);
+  request.environment.push_back(format_settings_variable());
   if (const Status sent = process::send_anchor_request(*anchor, request); !sent) {
     print_error(sent.error().message);
     return std::nullopt;

@@ -146,7 +146,8 @@ int main(int argument_count, char** arguments) {
   if (!options) return options.error();
   tgfs::open_standard_streams();
   if (options->mode == tgfs::DaemonMode::kNode) {
-    if (const auto exit_status = tgfs::run_below_anchor({arguments + 1, arguments + argument_count}))
+    if (const auto exit_status =
+            tgfs::run_below_anchor({arguments + 1, arguments + argument_count}, options->exports))
       return *exit_status;
   }
   const tgfs::Status status = tgfs::run_daemon(*options);

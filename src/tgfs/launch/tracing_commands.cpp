@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "base/common/child_process.h"
+#include "base/common/process_state.h"
 #include "provider/process/capture/trace_refusal.h"
 #include "provider/process/polling.h"
 #include "runtime/anchor/protocol.h"
@@ -33,10 +34,11 @@ void start_anchor(const FileDescriptor& socket) {
 Status try_grant() {
   const auto anchor = process::connect_to_anchor();
   if (!anchor) process::bind_anchor_socket().map(start_anchor);
-  // After its reply, the anchor stays until this process has exited.
-  const std::optional<pid_t> pid = anchor && process::send_anchor_request(*anchor, {})
-                                       ? process::receive_anchor_reply(*anchor)
-                                       : std::nullopt;
+  // After its reply, the anchor stays until this process has exited. One that is suspended with another job
+  // finds the request when it continues.
+  std::optional<pid_t> pid;
+  if (anchor && process::send_anchor_request(*anchor, {}))
+    pid = is_process_stopped(anchor->pid) ? anchor->pid : process::receive_anchor_reply(*anchor);
   if (!pid)
     return make_error(EAGAIN, "the tracing anchor did not reply within {}", format_duration(kAnchorTimeout));
   if (prctl(PR_SET_PTRACER, *pid != 0 ? *pid : anchor->pid) != 0) return make_system_error("PR_SET_PTRACER");

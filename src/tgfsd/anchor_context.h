@@ -1,0 +1,22 @@
+// A node server below the tracing anchor inherits the context of the job that has started the anchor. It must
+// still act as one that its caller had started.
+#pragma once
+
+#include <sys/types.h>
+
+#include <span>
+#include <string>
+
+#include "provider/exports/exports.h"
+
+namespace tgfs {
+
+// Returns why the anchor cannot run this node server: it would run another release, or export other files.
+Status check_anchor_context(pid_t anchor_pid, std::span<const Export> exports);
+
+// Returns `NAME=VALUE` with this process's umask and soft resource limits.
+std::string format_settings_variable();
+// Applies that variable, as far as the hard limits allow.
+void apply_settings_variable();
+
+}  // namespace tgfs
