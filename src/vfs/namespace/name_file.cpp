@@ -64,7 +64,7 @@ class NameFile final : public OpenFile {
         get_timeout() - (phase == Phase::kCheck || phase == Phase::kAudit ? remaining / 2 : remaining));
     service.write_group(
         group_.get_handle(), {.data = encode_value(NameCommand{change_, phase, accepts_no_work, change_id_})},
-        [this, self = shared_from_this(), on_report = std::move(on_report)](const Result<Report>& report) {
+        [self = shared_from_this(), on_report = std::move(on_report)](const Result<Report>& report) {
           on_report(report);
         });
   }
