@@ -6,6 +6,7 @@
 #include "base/common/isolated_fork.h"
 #include "base/common/thread_pool.h"
 #include "protocol/standby/replicator.h"
+#include "protocol/standby/roster_records.h"
 #include "provider/process/capture/user_mode_timer.h"
 #include "tgfsd/client_tunnel.h"
 #include "tgfsd/hang_detector.h"
@@ -22,13 +23,16 @@ constexpr Duration kRecordRemovalTimeout = std::chrono::seconds(1);
 constexpr Duration kFirstResponseTimeout = std::chrono::milliseconds(500);
 constexpr Duration kFirstResponsePollInterval = std::chrono::milliseconds(2);
 
-Result<FrontEndConfig> load_front_end_config(const DaemonOptions& options, const DaemonSettings& settings) {
-  const auto epoch = settings.session->increment_epoch();
-  if (!epoch) return forward_error(epoch);
-  auto roster = settings.session->load_state(SavedState::kRoster);
+// Invariant: a front end whose journal has the roster needs no write to a disk.
+Result<FrontEndConfig> load_front_end_config(const DaemonOptions& options, const DaemonSettings& settings,
+                                             const StateJournal& journal) {
+  Result<std::string> roster = load_journal_roster(journal);
+  const Result<uint64_t> epoch = settings.session->increment_epoch();
+  if (roster->empty())
+    roster = epoch.and_then([&](uint64_t) { return settings.session->load_state(SavedState::kRoster); });
   if (!roster) return forward_error(roster);
   const uint64_t time_us = std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
-  return FrontEndConfig{.epoch = *epoch,
+  return FrontEndConfig{.epoch = std::max(epoch.value_or(0), load_replica_state(journal).promised_epoch + 1),
                         .start_time_us = time_us,
                         .fan_out = options.fan_out,
                         .expected_nodes = options.expected_nodes,
@@ -48,14 +52,15 @@ Status save_roster(const SessionDirectory& session, const std::shared_ptr<Sessio
 
 Result<std::shared_ptr<SessionRecord>> attach_session_record(const DaemonOptions& options,
                                                              const DaemonSettings& settings,
-                                                             DaemonRuntime& runtime, FrontEndConfig& config) {
+                                                             DaemonRuntime& runtime, FrontEndConfig& config,
+                                                             bool is_successor) {
   const SessionDirectory& session = *settings.session;
+  std::string key_file = session.load_state(SavedState::kKeyFile).value_or("");
   if (std::error_code error; std::filesystem::is_regular_file(options.key_file, error)) {
-    const Status saved =
-        session.save_state(SavedState::kKeyFile, std::filesystem::absolute(options.key_file).string());
-    if (!saved) return forward_error(saved);
+    key_file = std::filesystem::absolute(options.key_file).string();
+    const Status saved = session.save_state(SavedState::kKeyFile, key_file);
+    if (!saved && !is_successor) return forward_error(saved);
   }
-  const std::string key_file = session.load_state(SavedState::kKeyFile).value_or("");
   auto record = std::make_shared<SessionRecord>(key_file, settings.tls_context->get_key(),
                                                 runtime.get_config().identity.address);
   if (auto saved_record = record->load_record()) {
@@ -99,17 +104,15 @@ bool is_awaiting_first_response(FrontEnd& front_end) {
 
 // A standby may have taken over while this host was down, which the first daemon to respond reports. The
 // clients that wait until then reach the successor.
-std::shared_ptr<void> defer_clients(EventLoop& loop, FrontEnd& front_end, ClientServer& server,
-                                    const FrontEndActivity& activity) {
+std::shared_ptr<void> defer_clients(EventLoop& loop, FrontEnd& front_end, ClientServer& server) {
   const Replicator& replicator = front_end.get_replicator();
-  if (!replicator.is_awaiting_standby() && !is_awaiting_first_response(front_end)) return nullptr;
+  if (!replicator.may_lack_journal() && !is_awaiting_first_response(front_end)) return nullptr;
   server.set_accepting(false);
   const auto timer = std::make_shared<std::unique_ptr<Timer>>();
   *timer = loop.create_timer(
-      [&front_end, &replicator, &server, &activity, &self = *timer,
-       deadline = std::max(Clock::now(), replicator.get_wait_end()) + kFirstResponseTimeout] {
-        if (activity.phase == FrontEndPhase::kSteppingDown) return;
-        if (!replicator.is_awaiting_standby() &&
+      [&front_end, &replicator, &server, &self = *timer, deadline = Clock::now() + kFirstResponseTimeout] {
+        if (replicator.has_stepped_down()) return;
+        if (!replicator.may_lack_journal() &&
             (Clock::now() >= deadline || !is_awaiting_first_response(front_end)))
           return server.set_accepting(true);
         self->set_expiry(Clock::now() + kFirstResponsePollInterval);
@@ -120,7 +123,8 @@ std::shared_ptr<void> defer_clients(EventLoop& loop, FrontEnd& front_end, Client
 
 Status serve_clients(DaemonRuntime& runtime, FrontEnd& front_end, const SessionDirectory& session,
                      const std::shared_ptr<SessionRecord>& record, const DaemonOptions& options,
-                     Startup& startup, const Supervision* supervision) {
+                     Startup& startup, const Supervision* supervision,
+                     std::shared_ptr<StateJournal> journal) {
   std::unique_ptr<Timer> renewal_timer = runtime.get_loop().create_timer([&] {
     get_background_threads().submit_job([record] { record->renew_record(); });
     renewal_timer->set_expiry(Clock::now() + kRecordRenewalInterval);
@@ -144,10 +148,9 @@ Status serve_clients(DaemonRuntime& runtime, FrontEnd& front_end, const SessionD
     completion.wait_for(kRecordRemovalTimeout);
     runtime.get_environment().request_exit({});
   };
-  FileSystem file_system(
-      front_end.get_group_service(),
-      replicator.attach_journal(supervision != nullptr ? std::make_shared<SharedJournal>(supervision->journal)
-                                                       : std::make_shared<MemoryJournal>()));
+  FileSystem file_system(front_end.get_group_service(), replicator.attach_journal(std::move(journal)));
+  if (supervision == nullptr && replicator.lacks_journal())
+    return make_error(ESTALE, "the session has a standby, so its front end needs --restart");
   const auto own_listener =
       supervision == nullptr ? ClientListener::create(session.get_socket_path()) : nullptr;
   if (!own_listener) return forward_error(own_listener);
@@ -156,22 +159,26 @@ Status serve_clients(DaemonRuntime& runtime, FrontEnd& front_end, const SessionD
                            supervision != nullptr ? supervision->listener : **own_listener, finish_shutdown);
   remote_server = server.get();
   const auto deferral = supervision != nullptr && supervision->restart_cause.empty()
-                            ? defer_clients(runtime.get_loop(), front_end, *server, supervision->activity)
+                            ? defer_clients(runtime.get_loop(), front_end, *server)
                             : nullptr;
+  if (!replicator.lacks_journal()) session.remove_state(SavedState::kPeerRemoval);
   MountProcess mount;
   if (Status status = supervision == nullptr ? mount.start(options, session) : Status(); !status)
     return status;
   const DaemonIdentity& identity = runtime.get_config().identity;
-  if (Status status = session.save_state(SavedState::kAddress, identity.address); !status) return status;
+  if (Status status = save_address(session, identity.address); !status) return status;
 
   const auto heartbeat = supervision != nullptr ? start_heartbeat(runtime.get_loop(), *supervision) : nullptr;
   startup.report_ready(identity.address);
   log_event("tgfs {} listens on {}", TGFS_VERSION, identity.address);
   Status status = runtime.run(front_end, [&](StopCause cause) {
-    if (cause == StopCause::kSignal && !session.is_deleted())
+    if (cause == StopCause::kSignal && !session.is_deleted()) {
+      replicator.detach_journal();
       return runtime.get_environment().request_exit({});
+    }
     front_end.shut_down(StopPolicy::kResumeProven, [&](const auto& /*report*/) { finish_shutdown(); });
   });
+  replicator.detach_journal();
   if (supervision != nullptr && supervision->activity.phase == FrontEndPhase::kServing)
     supervision->activity.phase = FrontEndPhase::kExiting;
   if (supervision == nullptr && has_session_ended) clear_ended_session(session);
@@ -185,6 +192,12 @@ void step_down(const Supervision& supervision, const ContactReport& report) {
 }
 
 }  // namespace
+
+Status save_address(const SessionDirectory& session, const std::string& address) {
+  return session.load_state(SavedState::kAddress) == address
+             ? Status()
+             : session.save_state(SavedState::kAddress, address);
+}
 
 std::shared_ptr<void> start_heartbeat(EventLoop& loop, const Supervision& supervision) {
   const auto timer = std::make_shared<std::unique_ptr<Timer>>();
@@ -207,23 +220,25 @@ Status run_front_end(const DaemonOptions& options, Startup& startup, const Super
   DaemonRuntime runtime;
   if (Status status = runtime.initialize(settings); !status) return status;
   if (options.is_local_session) get_background_threads().submit_job(process::prepare_user_mode_timers);
-  auto config = load_front_end_config(options, settings);
+  const std::shared_ptr<StateJournal> journal = supervision != nullptr
+                                                    ? std::make_shared<SharedJournal>(supervision->journal)
+                                                    : std::make_shared<MemoryJournal>();
+  const bool is_successor = supervision != nullptr && !supervision->restart_cause.empty();
+  auto config = load_front_end_config(options, settings, *journal);
   if (!config) return forward_error(config);
   // Only `tgfs up` knows the hosts whose daemons and stopped processes a lost roster had.
-  if (supervision != nullptr && !supervision->restart_cause.empty() && !supervision->is_takeover &&
-      !is_roster_complete(config->saved_roster))
+  if (is_successor && !supervision->is_takeover && !is_roster_complete(config->saved_roster))
     return make_error(ESTALE, "the saved roster is lost");
-  const auto record = attach_session_record(options, settings, runtime, *config);
+  const auto record = attach_session_record(options, settings, runtime, *config, is_successor);
   if (!record) return forward_error(record);
   if (supervision != nullptr) config->on_successor = std::bind_front(step_down, std::cref(*supervision));
-  config->has_lost_journal = supervision != nullptr && supervision->restart_cause.empty();
   config->run_tasks = run_in_parallel;
   config->check_join = std::bind_front(check_advertised_address, runtime.get_config().identity.address);
   const auto front_end =
       create_front_end(runtime.get_environment(), runtime.get_config(), std::move(*config));
   if (!front_end) return forward_error(front_end);
   Status status =
-      serve_clients(runtime, **front_end, *settings.session, *record, options, startup, supervision);
+      serve_clients(runtime, **front_end, *settings.session, *record, options, startup, supervision, journal);
   log_event("exiting");
   settings.log->flush_output(kLogFlushTimeout);
   return status;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "protocol/overlay/messages.h"
+#include "runtime/session/session_directory.h"
 #include "tgfsd/options.h"
 #include "tgfsd/process_setup.h"
 #include "tgfsd/shared_journal.h"
@@ -30,6 +31,9 @@ struct Supervision {
   std::optional<ContactReport> successor;  // Of the latest front end, if that has stepped down.
   bool is_takeover = false;                // The predecessor was a standby.
 };
+
+// Writes nothing if the directory has `address`, so that a successor starts on a full disk.
+Status save_address(const SessionDirectory& session, const std::string& address);
 
 // Enters kServing, and shows the supervisor that `loop` runs, until the result is destroyed.
 std::shared_ptr<void> start_heartbeat(EventLoop& loop, const Supervision& supervision);

@@ -31,6 +31,7 @@ class JoiningDaemon {
                 TGFS_VERSION, runtime_.get_config().identity.address);
       if (on_readiness_) std::exchange(on_readiness_, nullptr)(runtime_.get_config().identity.address);
     };
+    config.on_temporary_refusal = [this](const Error& refusal) { last_error_ = refusal; };
     return config;
   }
 

@@ -55,8 +55,8 @@ void SharedJournal::erase_record(JournalTable table, const std::string& key) {
   append_change(encode_value(JournalChange{table, key}));
 }
 
-void SharedJournal::clear_records() {
-  MemoryJournal::clear_records();
+void SharedJournal::replace_records(Tables tables) {
+  MemoryJournal::replace_records(std::move(tables));
   write_snapshot();
 }
 

@@ -29,7 +29,7 @@ class SharedJournal final : public MemoryJournal {
 
   void put_record(JournalTable table, const std::string& key, std::string_view value) override;
   void erase_record(JournalTable table, const std::string& key) override;
-  void clear_records() override;
+  void replace_records(Tables tables) override;
 
  private:
   void append_change(std::string_view change);

@@ -15,6 +15,7 @@ namespace tgfs {
 namespace {
 
 constexpr Duration kAcceptRetryInterval = std::chrono::milliseconds(100);
+constexpr Duration kRemovalPollInterval = std::chrono::milliseconds(250);
 
 class StandbyDaemon {
  public:
@@ -26,6 +27,7 @@ class StandbyDaemon {
         startup_(startup),
         supervision_(supervision) {
     listener_watch_->set_interest(false, false);
+    removal_timer_->set_expiry(Clock::now());
   }
 
   Status run() {
@@ -38,9 +40,9 @@ class StandbyDaemon {
     const Status status = runtime_.run(standby_, [this](StopCause cause) {
       if (cause == StopCause::kSessionDeleted && supervision_.is_launch_directory && end_session()) return;
       is_stopped_ = true;
+      standby_.resign();
       runtime_.get_environment().request_exit({});
     });
-    if (!takeover_status_) return takeover_status_;
     FrontEndActivity& activity = supervision_.activity;
     if (activity.phase != FrontEndPhase::kServing) return status;
     activity.has_session_ended = status && !is_stopped_;
@@ -81,10 +83,11 @@ class StandbyDaemon {
                         }},
             .on_synchronized =
                 [this] {
+                  session_.remove_state(SavedState::kPeerRemoval);  // It must not apply to a later loss.
                   set_accepting(true);
                   report_ready();
                 },
-            .on_takeover = std::bind_front(&StandbyDaemon::save_takeover, this)};
+            .on_takeover = [this] { supervision_.activity.phase = FrontEndPhase::kTakingOver; }};
   }
 
   void report_ready() {
@@ -95,11 +98,13 @@ class StandbyDaemon {
     log_event("tgfs {} is the standby of {}", TGFS_VERSION, options_.primary_address);
   }
 
-  void save_takeover(const Takeover& takeover) {
-    takeover_status_ = session_.save_state(SavedState::kRoster, takeover.roster).and_then([&] {
-      return session_.save_state(SavedState::kEpoch, std::to_string(takeover.epoch));
-    });
-    if (takeover_status_) supervision_.activity.phase = FrontEndPhase::kTakingOver;
+  // Without a primary, no client is served, so `tgfs remove standby` leaves a file. The directory is not read
+  // otherwise, because its file system may hang.
+  void check_peer_removal() {
+    removal_timer_->set_expiry(Clock::now() + kRemovalPollInterval);
+    if (!standby_.is_waiting_for_operator() || !session_.has_state(SavedState::kPeerRemoval)) return;
+    session_.remove_state(SavedState::kPeerRemoval);
+    standby_.remove_peer();
   }
 
   // Without a primary, a connection waits in the backlog for the next front end.
@@ -133,8 +138,8 @@ class StandbyDaemon {
     runtime_.get_environment().request_exit(make_error(
         ETIMEDOUT, "cannot reach a front end at {} within --join-timeout", options_.primary_address));
   });
+  std::unique_ptr<Timer> removal_timer_ = runtime_.get_loop().create_timer([this] { check_peer_removal(); });
   std::shared_ptr<void> heartbeat_;
-  Status takeover_status_;
   bool is_stopped_ = false;
 };
 
@@ -167,9 +172,7 @@ Status run_standby(const DaemonOptions& options, Startup& startup, const Supervi
   if (Status status = runtime.initialize(*settings); !status) return status;
   const SessionDirectory& session = *settings->session;
   // The front end that takes over listens at the same address, which the daemons know.
-  if (Status status = session.save_state(SavedState::kAddress, runtime.get_config().identity.address);
-      !status)
-    return status;
+  if (Status status = save_address(session, runtime.get_config().identity.address); !status) return status;
   Status status = StandbyDaemon(options, session, runtime, startup, supervision).run();
   settings->log->flush_output(kLogFlushTimeout);
   return status;

@@ -10,7 +10,7 @@ namespace tgfs {
 // Prepares `session` and `options` for a supervisor that starts with `--standby-of`.
 Status prepare_standby(const SessionDirectory& session, DaemonOptions& options);
 
-// After a takeover, the session directory has the roster and the epoch of the next front end.
+// After a takeover, the journal has the roster and the epoch of the next front end.
 Status run_standby(const DaemonOptions& options, Startup& startup, const Supervision& supervision);
 
 }  // namespace tgfs

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -13,11 +14,19 @@
 
 namespace tgfs {
 
-enum class JournalTable : uint8_t { kLineage, kHandles, kLeaseOwners, kNamedGroups, kReports, kCredentials };
+enum class JournalTable : uint8_t {
+  kLineage,
+  kHandles,
+  kLeaseOwners,
+  kNamedGroups,
+  kReports,
+  kCredentials,
+  kRoster,   // Only in a session that has had a standby.
+  kReplica,  // Describes this copy of the other tables.
+};
 
-inline constexpr std::array kJournalTables{JournalTable::kLineage,     JournalTable::kHandles,
-                                           JournalTable::kLeaseOwners, JournalTable::kNamedGroups,
-                                           JournalTable::kReports,     JournalTable::kCredentials};
+// A client is told of a change to these only after `commit_changes`.
+inline constexpr std::array kCommittedTables{JournalTable::kNamedGroups, JournalTable::kCredentials};
 
 struct JournalChange {
   JournalTable table = JournalTable::kLineage;
@@ -31,31 +40,44 @@ struct JournalChange {
 class StateJournal {
  public:
   using Records = std::map<std::string, std::string>;
+  using Tables = std::map<JournalTable, Records>;
 
   virtual ~StateJournal() = default;
 
-  virtual Records load_records(JournalTable /*table*/) const { return {}; }
+  virtual const Tables& get_tables() const {
+    static const Tables kNoTables;
+    return kNoTables;
+  }
   virtual void put_record(JournalTable /*table*/, const std::string& /*key*/, std::string_view /*value*/) {}
   virtual void erase_record(JournalTable /*table*/, const std::string& /*key*/) {}
-  virtual void clear_records() {}
+  // A crash leaves all old records or all new ones.
+  virtual void replace_records(Tables /*tables*/) {}
+  // Runs `on_done` once every possible successor, also on another host, has the changes so far. That can be
+  // before the call returns. After ETIMEDOUT a successor may have them or not, and the caller reverts its
+  // own. The callbacks keep the order of the calls.
+  virtual void commit_changes(std::function<void(Status)> on_done) { on_done({}); }
+
+  Records load_records(JournalTable table) const {
+    return get_tables().contains(table) ? get_tables().at(table) : Records();
+  }
+  void apply_change(const JournalChange& change) {
+    change.value ? put_record(change.table, change.key, *change.value)
+                 : erase_record(change.table, change.key);
+  }
+  void clear_records() { replace_records({}); }
 };
 
 class MemoryJournal : public StateJournal {
  public:
-  Records load_records(JournalTable table) const override {
-    return tables_.contains(table) ? tables_.at(table) : Records();
-  }
+  const Tables& get_tables() const override { return tables_; }
   void put_record(JournalTable table, const std::string& key, std::string_view value) override {
     tables_[table][key] = value;
   }
   void erase_record(JournalTable table, const std::string& key) override { tables_[table].erase(key); }
-  void clear_records() override { tables_.clear(); }
-
- protected:
-  const std::map<JournalTable, Records>& get_tables() const { return tables_; }
+  void replace_records(Tables tables) override { tables_ = std::move(tables); }
 
  private:
-  std::map<JournalTable, Records> tables_;
+  Tables tables_;
 };
 
 }  // namespace tgfs

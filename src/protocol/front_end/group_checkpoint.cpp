@@ -46,6 +46,7 @@ struct SavedShare {
 struct GroupCheckpoint {
   uint32_t lineage_id = 0;
   GroupHandle handle = 0;
+  HandleRecord record;  // For a successor whose journal lacks it.
   std::string path;
   bool is_control = false;
   MemberCounts member_counts;
@@ -53,7 +54,7 @@ struct GroupCheckpoint {
   std::vector<SavedShare> shares;
   Membership membership;  // Without its table and shares.
 
-  TGFS_FIELDS(lineage_id, handle, path, is_control, member_counts, names, shares, membership)
+  TGFS_FIELDS(lineage_id, handle, record, path, is_control, member_counts, names, shares, membership)
 };
 
 MemberCounts count_members(const std::vector<uint32_t>& offsets) {
@@ -106,20 +107,25 @@ uint32_t GroupManager::resume_lineage(std::shared_ptr<StateJournal> journal) {
 void GroupManager::inherit_handles() {
   StateJournal::Records owners = journal_->load_records(JournalTable::kLeaseOwners);
   for (const auto& [key, value] : journal_->load_records(JournalTable::kHandles)) {
-    const GroupHandle id = decode_value<GroupHandle>(key).value();
-    const auto [queue, files, client_key] = decode_value<HandleRecord>(value).value();
-    queues_.inherit_queue(queue, files.group,
-                          decode_value<LeaseOwner>(owners[encode_value(queue)]).value_or(kNoLeaseOwner));
-    if (files.file_group != 0) coordinator_.add_group(files.file_group);
-    handles_[id] = {.files = files,
-                    .queue = queue,
-                    .client_key = client_key,
-                    .has_abandoned_reads = std::make_shared<bool>(false)};
-    unclaimed_handles_.insert(id);
+    const HandleRecord record = decode_value<HandleRecord>(value).value();
+    inherit_handle(decode_value<GroupHandle>(key).value(),
+                   {.files = record.files, .queue = record.queue, .client_key = record.client_key},
+                   decode_value<LeaseOwner>(owners[encode_value(record.queue)]).value_or(kNoLeaseOwner));
   }
+  // An open does not wait for the standby, whose journal can therefore lack the latest handles.
+  coordinator_.retain_earlier_groups(get_term(coordinator_.get_session().epoch) > 0);
   coordinator_.start_timer(coordinator_.get_time() + kInheritanceDuration, [this] {
     for (const GroupHandle id : std::exchange(unclaimed_handles_, {})) close_group(id);
+    coordinator_.retain_earlier_groups(false);
   });
+}
+
+void GroupManager::inherit_handle(GroupHandle id, OpenHandle handle, LeaseOwner lease_owner) {
+  queues_.inherit_queue(handle.queue, handle.files.group, lease_owner);
+  if (handle.files.file_group != 0) coordinator_.add_group(handle.files.file_group);
+  handle.has_abandoned_reads = std::make_shared<bool>(false);
+  handles_[id] = std::move(handle);
+  unclaimed_handles_.insert(id);
 }
 
 void GroupManager::close_unclaimed_groups(uint64_t client_key) {
@@ -148,12 +154,12 @@ std::string GroupManager::save_group(GroupHandle handle) {
   std::vector<SavedShare> shares;
   for (const Share& share : membership.shares)
     shares.push_back({share.reached_count, share.missing_count, std::string(share.unit)});
-  journal_->put_record(JournalTable::kHandles, encode_value(handle),
-                       encode_value(HandleRecord{group.queue, group.files, group.client_key}));
+  const HandleRecord record{group.queue, group.files, group.client_key};
+  journal_->put_record(JournalTable::kHandles, encode_value(handle), encode_value(record));
   std::string checkpoint;  // As GroupCheckpoint, without a copy of the membership.
   ByteWriter(checkpoint)
-      .write(coordinator_.get_session().lineage_id, handle, format_components(group.path), group.is_control,
-             count_members(membership.table.offsets));
+      .write(coordinator_.get_session().lineage_id, handle, record, format_components(group.path),
+             group.is_control, count_members(membership.table.offsets));
   checkpoint += names.get_encoded_runs();
   ByteWriter(checkpoint).write(shares, membership);
   return checkpoint;
@@ -175,6 +181,15 @@ Result<GroupHandle> GroupManager::restore_group(std::string_view bytes, const Gr
     first_reads_.discard_stored_read(id);
     if (auto events = subscriptions_.extract(id)) events.mapped().cancel_read();
     return id;
+  }
+  const HandleRecord& record = checkpoint->record;
+  const RangeSet& open_groups = coordinator_.get_session().open_groups;
+  if (is_same_lineage && get_term(id) < get_term(next_handle_) && !handles_.contains(id) &&
+      open_groups.contains(record.files.group) &&
+      (record.files.file_group == 0 || open_groups.contains(record.files.file_group))) {
+    journal_->put_record(JournalTable::kHandles, encode_value(id), encode_value(record));
+    inherit_handle(id, {.files = record.files, .queue = record.queue, .client_key = record.client_key},
+                   kNoLeaseOwner);
   }
   if (!is_same_lineage || unclaimed_handles_.erase(id) == 0)
     return make_error(ESTALE,

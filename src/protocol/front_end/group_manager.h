@@ -150,6 +150,7 @@ class GroupManager final : public GroupService {
                     Callback<Report> on_done);
   void record_lineage();
   void inherit_handles();
+  void inherit_handle(GroupHandle id, OpenHandle handle, LeaseOwner lease_owner);
 
   Coordinator& coordinator_;
   FilterFactory filters_;

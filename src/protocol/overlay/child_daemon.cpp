@@ -29,6 +29,8 @@ void ChildDaemon::handle_message(LinkId link, std::string_view bytes) {
   auto message = decode_value<Message>(bytes);
   if (!message) {
     reject_link(link, message.error());
+  } else if (witness_ && witness_->handle_join_answer(link)) {
+    // The front end has learned of this daemon. Its own joins decide on its admission.
   } else if (const auto* reply = std::get_if<JoinReply>(&*message); reply != nullptr && link == join_link_) {
     handle_join_reply(*reply);
   } else if (const auto* batch = std::get_if<JoinReplyBatch>(&*message);
@@ -52,6 +54,11 @@ void ChildDaemon::handle_join_reply(const JoinReply& reply) {
       replaced_incarnation_ = reply.replaced_incarnation;
     }
     return send_join();
+  }
+  if (reply.refusal && reply.is_temporary) {
+    join_failure_ = reply.refusal->message;
+    if (config_.on_temporary_refusal) config_.on_temporary_refusal(*reply.refusal);
+    return close_join_link();
   }
   if (reply.refusal) return exit_with_error(*reply.refusal);
   if (generation_ == 0) generation_ = reply.first_generation;
@@ -102,6 +109,10 @@ void ChildDaemon::handle_parent_message(LinkId link, Message& message) {
     environment_.request_exit({});
   } else if (std::holds_alternative<ContactQuery>(message)) {
     send_contact_report(link);
+  } else if (const auto* frame = std::get_if<StandbyFrame>(&message)) {
+    if (!witness_)
+      witness_ = std::make_unique<Witness>(environment_, config_.identity.incarnation, config_.budget);
+    witness_->handle_frame(link, frame->bytes);
   } else if (std::holds_alternative<Join>(message)) {
     const std::string cause = fmt::format("the address to join is that of '{}'; the front end's is {}",
                                           config_.identity.name, config_.join_address);
@@ -182,8 +193,10 @@ void ChildDaemon::send_contact_report(LinkId link) {
 
 void ChildDaemon::redirect_join(const std::string& address) {
   close_join_link();
-  if (std::exchange(redirect_address_, address) == address) return;
-  join_link_count_ = 0;
+  // Two standbys name each other, so only the first redirection is followed at once.
+  const std::string previous_address = std::exchange(redirect_address_, address);
+  if (previous_address != address) join_link_count_ = 0;
+  if (!previous_address.empty()) return;
   next_join_time_ = join_suppression_time_ = environment_.get_time();
 }
 
@@ -210,6 +223,7 @@ void ChildDaemon::reject_link(LinkId link, const Error& error) {
 void ChildDaemon::handle_link_closed(LinkId link, const Error& error) {
   delays_.erase(link);
   parent_clocks_.erase(link);
+  if (witness_) witness_->handle_link_closed(link);
   if (link == join_link_) {
     join_link_ = kNoLink;
     join_failure_ = error.message;
@@ -233,12 +247,14 @@ void ChildDaemon::advance_time() {
     return environment_.request_exit({});
   }
   if (environment_.get_time() >= next_join_time_) try_join();
+  if (witness_ && environment_.get_time() >= witness_->get_join_time()) witness_->send_join(build_join());
   run_timers();
   update_wakeup();
 }
 
 void ChildDaemon::update_wakeup() {
-  environment_.set_wakeup(std::min({finish_event(), next_join_time_, exit_time_}));
+  environment_.set_wakeup(
+      std::min({finish_event(), next_join_time_, exit_time_, witness_ ? witness_->get_join_time() : kNever}));
 }
 
 void ChildDaemon::record_contact() {
@@ -301,15 +317,19 @@ bool ChildDaemon::should_keep_join_link() const {
          get_host(config_.join_relay_address) == get_host(config_.identity.address);
 }
 
+Join ChildDaemon::build_join() const {
+  return {.identity = config_.identity,
+          .generation = generation_,
+          .has_been_admitted = has_been_admitted_,
+          .epoch = session_.epoch,
+          .front_end_id = session_.front_end_id,
+          .plan = plan_,
+          .front_end_address = session_.front_end_address,
+          .standby_address = session_.standby_address};
+}
+
 void ChildDaemon::send_join() {
-  const Join join{config_.identity,
-                  generation_,
-                  has_been_admitted_,
-                  session_.epoch,
-                  session_.front_end_id,
-                  plan_,
-                  {},
-                  session_.front_end_address};
+  const Join join = build_join();
   // A repeated join can arrive when the relay already uses the link, and must not offer it again.
   const bool offers_link = should_keep_join_link() && join_link_age_ == Duration{};
   send_message(environment_, join_link_,

@@ -8,7 +8,9 @@
 #include "base/common/environment.h"
 #include "protocol/overlay/daemon_config.h"
 #include "protocol/overlay/delay_estimator.h"
+#include "protocol/overlay/messages.h"
 #include "protocol/overlay/parent_clock.h"
+#include "protocol/overlay/witness.h"
 
 namespace tgfs {
 
@@ -70,6 +72,7 @@ class ChildDaemon : public StateMachine {
   void record_contact();
   void try_join();
   bool should_keep_join_link() const;
+  Join build_join() const;
   void send_join();
   void close_join_link();
   void exit_with_error(Error error);
@@ -93,8 +96,9 @@ class ChildDaemon : public StateMachine {
   uint64_t replaced_incarnation_ = 0;
   bool has_been_admitted_ = false;
   PlanSummary plan_;
-  uint32_t join_link_count_ = 0;  // Since the last contact.
-  std::string redirect_address_;  // Likewise.
+  uint32_t join_link_count_ = 0;      // Since the last contact.
+  std::string redirect_address_;      // Likewise.
+  std::unique_ptr<Witness> witness_;  // Null until a front end addresses this daemon as one.
   std::string join_failure_ = "no answer";
   DaemonConfig config_;
 };

@@ -71,7 +71,7 @@ Coordinator::Coordinator(Environment& environment, const Timing& timing, uint64_
   // Without a saved roster, a successor awaits the lost daemons again.
   if (!roster_.is_awaiting_lost_daemons()) saver_.save_initial_state();
   // No daemon is up before the first plan, so a client that waits for its daemons gets complete results.
-  const Duration delay = roster_.is_awaiting_lost_daemons() ? timing.heartbeat_interval : Duration{};
+  const Duration delay = roster_.is_awaiting_lost_daemons() ? timing.get_lost_daemon_wait() : Duration{};
   timers_.emplace(TimerId{get_time() + delay, 0}, [this] {
     roster_.set_awaiting_lost_daemons(false);
     needs_whole_plan_ = true;
@@ -86,10 +86,10 @@ void Coordinator::handle_message(LinkId link, std::string_view bytes) {
     handle_joins(link, {&std::get<Join>(*message), 1}, /*is_batch=*/false);
   } else if (message && std::holds_alternative<JoinBatch>(*message)) {
     handle_joins(link, std::get<JoinBatch>(*message).joins, /*is_batch=*/true);
-  } else if (message && std::holds_alternative<StandbyFrame>(*message) && on_standby_frame_) {
-    on_standby_frame_(link, std::get<StandbyFrame>(*message).bytes);
+  } else if (message && std::holds_alternative<StandbyFrame>(*message) && replication_.on_frame) {
+    replication_.on_frame(link, std::get<StandbyFrame>(*message).bytes);
   } else if (message && std::holds_alternative<ContactReport>(*message)) {
-    detect_successor(std::get<ContactReport>(*message));
+    replication_.check_other_front_end(std::get<ContactReport>(*message));
   } else if (!message || !router_.handle_message(link, *message)) {
     environment_.close_link(link);
     router_.handle_link_closed(link, {EPROTO, "malformed or unexpected message"});
@@ -252,41 +252,25 @@ void Coordinator::update_wakeup() {
   environment_.set_wakeup(results_.empty() ? std::min(next_timer, router_.get_wakeup()) : get_time());
 }
 
-void Coordinator::set_standby_handler(StandbyHandler on_frame, RosterSaver::Mirror mirror) {
-  on_standby_frame_ = std::move(on_frame);
-  saver_.set_mirror(std::move(mirror));
+void Coordinator::set_replication_handlers(ReplicationHandlers handlers) {
+  replication_ = std::move(handlers);
+  saver_.set_mirror(replication_.mirror);
+  if (get_term(session_.epoch) > 0) session_.front_end_address = replication_.own_address;
 }
 
-void Coordinator::set_successor_handler(std::string own_address, SuccessorHandler on_successor) {
-  own_address_ = std::move(own_address);
-  on_successor_ = std::move(on_successor);
-  if (get_term(session_.epoch) > 0) session_.front_end_address = own_address_;
-}
-
-void Coordinator::set_standby_address(const std::string& address) {
+void Coordinator::record_standby(const std::string& address) {
   if (std::exchange(session_.standby_address, address) != address) ++session_.version;
-}
-
-void Coordinator::save_roster_for_standby() {
-  roster_.record_standby();
+  roster_.set_front_ends(address.empty() ? std::vector<std::string>()
+                                         : std::vector{replication_.own_address, address});
   saver_.start_save();
-}
-
-// Invariant: a front end never raises its epoch above that of another host's. Its waiting writes would then
-// follow those of its successor.
-bool Coordinator::detect_successor(const ContactReport& report) {
-  if (report.epoch <= session_.epoch || report.front_end_address.empty() ||
-      report.front_end_address == own_address_)
-    return false;
-  if (on_successor_) std::exchange(on_successor_, nullptr)(report);
-  return true;
 }
 
 // Invariant: a daemon is saved before it enters the roster, so the next front end knows every daemon that a
 // reply or a plan has confirmed.
 void Coordinator::handle_joins(LinkId link, std::span<Join> joins, bool is_batch) {
   for (const Join& join : joins) {
-    if (detect_successor({{}, join.epoch, join.front_end_address, join.identity.address}))
+    if (replication_.check_other_front_end({{}, join.epoch, join.front_end_address, join.identity.address}) ||
+        replication_.check_other_front_end({{}, 0, join.standby_address, join.identity.address}))
       return environment_.close_link(link);
   }
   RosterSaver::Joins decided;
@@ -316,6 +300,8 @@ void Coordinator::answer_joins(const Status& save_status, const RosterSaver::Joi
     } else {
       reply.refusal = {save_status.error().code,
                        "the front end cannot save its roster: " + save_status.error().message};
+      // The other front end may return, or take over.
+      reply.is_temporary = save_status.error().code == ETIMEDOUT;
     }
     const auto [link, is_batch] = joins.senders[index];
     is_batch ? batches[link].replies.push_back(std::move(reply)) : send_message(environment_, link, reply);
@@ -360,7 +346,7 @@ JoinReply Coordinator::admit_daemon(const Join& join) {
   // of the session directory, the daemon would otherwise answer heartbeats but drop every request as stale.
   if (session_.is_superseded_by(join.epoch, join.front_end_id)) {
     session_.epoch = join.epoch + kEpochMargin;
-    if (get_term(session_.epoch) > 0) session_.front_end_address = own_address_;
+    if (get_term(session_.epoch) > 0) session_.front_end_address = replication_.own_address;
     roster_.set_epoch(session_.epoch);
     schedule_plan();  // A relay ignores a plan of a lower epoch than its last.
   }
@@ -460,6 +446,15 @@ void Coordinator::save_job_history(std::string history) {
 void Coordinator::add_group(uint64_t group) {
   ++session_.version;
   session_.open_groups.insert(group);
+  retained_groups_.erase(group);
+}
+
+void Coordinator::retain_earlier_groups(bool should_retain) {
+  ++session_.version;
+  session_.open_groups -= std::exchange(retained_groups_, {});
+  if (should_retain)
+    retained_groups_ = RangeSet::from_range(1, restart_operation_number_) - session_.open_groups;
+  session_.open_groups |= retained_groups_;
 }
 
 void Coordinator::remove_group(uint64_t group) {
@@ -591,7 +586,7 @@ Coordinator::TimerId Coordinator::start_timer(TimePoint time, std::function<void
 Counters Coordinator::get_counters() const {
   const RouterCounters& router = router_.get_counters();
   return {{"epoch", session_.epoch},
-          {"open_groups", session_.open_groups.size()},
+          {"open_groups", session_.open_groups.size() - retained_groups_.size()},
           {"pending_operations", session_.pending_operations.size()},
           {"operations", operation_count_},
           {"tree_plans", roster_.get_plan_number()},

@@ -72,9 +72,18 @@ class Coordinator final : public StateMachine {
   using RosterWriter = RosterSaver::Writer;
   using QueryHandler = std::function<void(LinkId link, QueryRequest& request)>;
   using NoticeHandler = std::function<void(const EventNotice& notice)>;
-  using StandbyHandler = std::function<void(LinkId link, std::string_view bytes)>;
   using SuccessorHandler = std::function<void(const ContactReport& report)>;
   using JoinCheck = std::function<Status(const DaemonIdentity& identity)>;
+
+  struct ReplicationHandlers {
+    std::string own_address;
+    std::function<void(LinkId link, std::string_view bytes)> on_frame;
+    // Gets each front end that a daemon names. Returns whether this one has stepped down.
+    std::function<bool(const ContactReport& report)> check_other_front_end = [](const auto&) {
+      return false;
+    };
+    RosterSaver::Mirror mirror;
+  };
 
   Coordinator(Environment& environment, const Timing& timing, uint64_t epoch, uint32_t fan_out, Roster roster,
               RosterWriter save_roster, JoinCheck check_join);
@@ -100,6 +109,9 @@ class Coordinator final : public StateMachine {
     session_.lineage_id = lineage_id;
     return last_operation_number_ = restart_operation_number_;
   }
+  // Nodes keep every group of the earlier front ends, until `remove_group` names it or `should_retain` is
+  // false.
+  void retain_earlier_groups(bool should_retain);
   void begin_answer_version() { end_operation(session_.answer_version = begin_operation()); }
 
   Deadlines compute_deadlines(Duration timeout, bool skips_stragglers = false);
@@ -112,13 +124,11 @@ class Coordinator final : public StateMachine {
   std::optional<ExchangeProgress> find_exchange(GatherId id) const;
   void set_query_handler(QueryHandler on_query) { on_query_ = std::move(on_query); }
   void set_notice_handler(NoticeHandler on_notice) { on_notice_ = std::move(on_notice); }
-  void set_standby_handler(StandbyHandler on_frame, RosterSaver::Mirror mirror);
-  // `on_successor` runs when a daemon serves a later term at another address than `own_address`. Precedes the
-  // first event.
-  void set_successor_handler(std::string own_address, SuccessorHandler on_successor);
-  // Tells the daemons where to join if this front end is lost.
-  void set_standby_address(const std::string& address);
-  void save_roster_for_standby();
+  // Precedes the first event.
+  void set_replication_handlers(ReplicationHandlers handlers);
+  // Saves a snapshot of the roster with `address`, which is empty without a standby. It also tells the
+  // daemons where to join if this front end is lost.
+  void record_standby(const std::string& address);
   TimerId start_timer(TimePoint time, std::function<void()> on_expiry);
   void cancel_timer(TimerId id) { timers_.erase(id); }
 
@@ -156,8 +166,6 @@ class Coordinator final : public StateMachine {
     RangeSet declined;
   };
 
-  // Returns whether `report` names a successor.
-  bool detect_successor(const ContactReport& report);
   Status check_daemon(const DaemonIdentity& identity) const;
   JoinReply admit_daemon(const Join& join);
   void handle_joins(LinkId link, std::span<Join> joins, bool is_batch);
@@ -188,13 +196,12 @@ class Coordinator final : public StateMachine {
   JoinCheck check_join_;
   QueryHandler on_query_;
   NoticeHandler on_notice_;
-  StandbyHandler on_standby_frame_;
-  SuccessorHandler on_successor_;
-  std::string own_address_;
+  ReplicationHandlers replication_;
   SessionState session_;
   Router router_;
   FailureDetector detector_;
   WritePauses write_pauses_;
+  RangeSet retained_groups_;                   // Those in `session_` that `add_group` has not named.
   RangeSet upload_groups_;                     // Of the open groups.
   std::map<GatherId, Stragglers> stragglers_;  // Of the exchanges that have any.
   RangeSet checked_nodes_;                     // The targets of the pending health checks.

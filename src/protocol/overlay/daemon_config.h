@@ -20,6 +20,8 @@ struct DaemonConfig {
   Timing timing;
   // Optional. Runs once, at the admission and before any request. `replaced_incarnation` may be 0.
   std::function<void(uint64_t replaced_incarnation)> on_join;
+  // Optional. Gets each refusal after which the daemon joins again.
+  std::function<void(const Error& refusal)> on_temporary_refusal;
 };
 
 }  // namespace tgfs

@@ -51,9 +51,10 @@ struct Join {
   std::vector<LinkId> return_path;  // Each relay on the way appends the link on which it received the join.
 
   std::string front_end_address;  // As in the SessionState of `epoch`.
+  std::string standby_address;    // Likewise.
 
   TGFS_FIELDS(identity, generation, has_been_admitted, epoch, front_end_id, plan, return_path,
-              front_end_address)
+              front_end_address, standby_address)
 };
 
 struct JoinReply {
@@ -63,8 +64,9 @@ struct JoinReply {
   uint64_t replaced_incarnation = 0;  // That other incarnation.
   std::vector<LinkId> return_path;
   uint64_t first_generation = 0;  // For an admitted daemon that has no generation yet.
+  bool is_temporary = false;      // The daemon joins again after the `refusal`.
 
-  TGFS_FIELDS(refusal, offered_generation, replaced_incarnation, return_path, first_generation)
+  TGFS_FIELDS(refusal, is_temporary, offered_generation, replaced_incarnation, return_path, first_generation)
 };
 
 // A daemon to the relay through which it joins, or a relay to its parent.
@@ -207,7 +209,7 @@ struct ContactReport {
   TGFS_FIELDS(silence, epoch, front_end_address, sender_address)
 };
 
-// Between a front end and its standby. See protocol/standby/replication.h.
+// Between a front end, its standby and their witnesses. See replication.h.
 struct StandbyFrame {
   std::string_view bytes;
 

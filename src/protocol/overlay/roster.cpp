@@ -94,7 +94,8 @@ Status Roster::restore_daemons(std::string_view saved) {
 }
 
 std::optional<RosterUpdate> Roster::take_update(std::span<const Join> joins) {
-  const bool has_changed_entry = !unsaved_daemons_.empty() || !joins.empty();
+  const bool has_changed_entry =
+      std::exchange(has_unsaved_front_ends_, false) || !unsaved_daemons_.empty() || !joins.empty();
   if (!std::exchange(has_unsaved_header_, false) && !has_changed_entry) return std::nullopt;
   if (has_changed_entry) header_.version = {header_.epoch, header_.version.second + 1};
   RosterUpdate update{.is_snapshot = saved_record_count_ == 0 || saved_record_count_ > 4 * entries_.size(),
@@ -111,7 +112,7 @@ std::optional<RosterUpdate> Roster::take_update(std::span<const Join> joins) {
   ByteWriter writer(bytes);
   writer.write(update.is_snapshot ? header_
                                   : Header{header_.id, header_.epoch, header_.lost_plan, header_.version,
-                                           header_.has_had_standby},
+                                           header_.front_end_addresses},
                record_count);
   ids.for_each([&](uint64_t id) { writer.write(entries_[id]); });
   for (const Join& join : joins) writer.write(make_entry(join));
@@ -128,6 +129,20 @@ std::optional<RosterUpdate> Roster::take_update(std::span<const Join> joins) {
       max_unrecorded_node_count_)
     update.record = build_record(joins);
   return update;
+}
+
+std::string Roster::find_other_front_end(const std::string& own_address) const {
+  for (const std::string& address : header_.front_end_addresses) {
+    if (address != own_address) return address;
+  }
+  return {};
+}
+
+void Roster::set_front_ends(std::vector<std::string> addresses) {
+  std::ranges::sort(addresses);
+  has_unsaved_front_ends_ |= addresses != header_.front_end_addresses;
+  header_.front_end_addresses = std::move(addresses);
+  request_snapshot();
 }
 
 void Roster::reserve_daemons(size_t count) {

@@ -20,6 +20,9 @@ namespace tgfs {
 // result that they could change is partial and names it, until they have joined or the user removes it.
 inline constexpr const char* kUnknownNodesName = "unknown_nodes";
 
+// For `tgfs remove`: the other front end of a session with a standby, whichever role that had last.
+inline constexpr const char* kStandbyName = "standby";
+
 struct RosterEntry {
   DaemonIdentity identity;
   bool is_removed = false;
@@ -87,11 +90,11 @@ class Roster {
     has_unsaved_header_ = true;
   }
 
-  bool has_had_standby() const { return header_.has_had_standby; }
-  void record_standby() {
-    header_.has_had_standby = true;
-    request_snapshot();
-  }
+  // Returns an empty string unless the session has two front ends.
+  std::string find_other_front_end(const std::string& own_address) const;
+  // Makes the next update a snapshot. A change gives it a new version, so the daemons refuse a front end
+  // whose roster lacks it.
+  void set_front_ends(std::vector<std::string> addresses);
 
   // The saved form of the front end's JobHistory.
   const std::string& get_job_history() const { return header_.job_history; }
@@ -174,12 +177,12 @@ class Roster {
     uint64_t epoch = 0;
     PlanSummary lost_plan;  // The newest known plan of another roster, or of a later version of this one.
     RosterVersion version;
-    bool has_had_standby = false;
+    std::vector<std::string> front_end_addresses;  // Sorted. Empty without a standby.
     // Folded: the nodes of a lost roster, as far as a record has named them. Only a snapshot has them.
     std::string lost_node_names;
     std::string job_history;  // Only a snapshot has it.
 
-    TGFS_FIELDS(id, epoch, lost_plan, version, has_had_standby, lost_node_names, job_history)
+    TGFS_FIELDS(id, epoch, lost_plan, version, front_end_addresses, lost_node_names, job_history)
   };
 
   // Returns the record of the roster as it will be with `joins`.
@@ -239,6 +242,7 @@ class Roster {
   uint64_t saved_record_count_ = 0;  // In the last snapshot and its updates.
   uint32_t plan_number_ = 0;
   bool has_unsaved_header_ = false;
+  bool has_unsaved_front_ends_ = false;
   bool is_awaiting_lost_daemons_ = false;
 };
 

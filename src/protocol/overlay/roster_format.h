@@ -11,7 +11,7 @@ namespace tgfs {
 
 inline constexpr std::string_view kRosterFormatName = "tgfs roster ";
 // A front end restores no daemon from a roster that has another number.
-inline constexpr std::string_view kRosterFormatHeader = "tgfs roster 5\n";
+inline constexpr std::string_view kRosterFormatHeader = "tgfs roster 6\n";
 
 // Proves that the file has every confirmed update. Each save overwrites it in place.
 struct RosterSeal {

@@ -40,8 +40,13 @@ void RosterSaver::start_save() {
       [save, write_update = write_update_] {
         if (save->update && write_update) save->status = write_update(*save->update);
       },
-      [this, save, finish_save] {
-        mirror_ && save->update && save->status ? mirror_(*save->update, finish_save) : finish_save();
+      [this, save, finish_save, has_admissions = !admissions.empty()] {
+        // A full disk refuses admissions, but keeps no other update from the standby.
+        if (!mirror_ || !save->update || (!save->status && has_admissions)) return finish_save();
+        mirror_(*save->update, has_admissions, [save, finish_save](Status status) {
+          if (save->status) save->status = std::move(status);
+          finish_save();
+        });
       });
 }
 

@@ -28,8 +28,9 @@ class RosterSaver {
   // save.
   using Handler = std::function<void(const Status& status, const Joins& joins)>;
 
-  // Gets each saved update, and calls `on_done` when its joins may be admitted.
-  using Mirror = std::function<void(const RosterUpdate& update, std::function<void()> on_done)>;
+  // Copies an update for a successor on another host. An error refuses the update's admissions.
+  using Mirror = std::function<void(const RosterUpdate& update, bool has_admissions,
+                                    std::function<void(Status)> on_done)>;
 
   RosterSaver(Environment& environment, Roster& roster, Writer write_update, Handler on_saved)
       : environment_(environment),

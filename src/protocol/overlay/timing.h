@@ -37,6 +37,8 @@ struct Timing {
   Duration get_tick_interval() const { return std::min(hedge_delay, heartbeat_interval) / 10; }
   // A host that has acknowledged nothing for this long is lost. With its detection, that takes about 1 s.
   Duration get_host_timeout() const { return suspect_timeout * 7 / 16; }
+  // A front end without a roster awaits the daemons of a predecessor for this long. See Witness.
+  Duration get_lost_daemon_wait() const { return heartbeat_interval * 3 / 2; }
   // The front end's own children try to join its successor this often, so it soon learns that it is one.
   Duration get_top_level_join_interval() const { return heartbeat_interval / 4; }
 };

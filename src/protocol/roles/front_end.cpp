@@ -21,35 +21,25 @@ class FrontEndMachine final : public FrontEnd {
         coordinator_(environment, config.timing, front_end_config.epoch, front_end_config.fan_out,
                      std::move(roster), std::move(front_end_config.save_roster),
                      std::move(front_end_config.check_join)),
-        replicator_(environment, coordinator_, identity_.address),
+        replicator_(
+            environment, coordinator_, identity_, front_end_config.has_fixed_port,
+            std::bind_front(&FrontEndMachine::step_down, this, std::move(front_end_config.on_successor))),
         groups_(environment, coordinator_, std::move(config.plugins), config.budget,
                 front_end_config.run_tasks, front_end_config.load_limits),
         queries_(environment, coordinator_, config.budget) {
     coordinator_.set_restart_operation_number(front_end_config.start_time_us);
-    const auto step_down =
-        [&environment, on_successor = std::move(front_end_config.on_successor)](const ContactReport& report) {
-          if (on_successor) on_successor(report);
-          environment.request_exit(
-              make_error(ESTALE, "the standby at {} has taken over the session", report.front_end_address));
-        };
-    coordinator_.set_successor_handler(identity_.address, step_down);
-    if (front_end_config.has_lost_journal && coordinator_.get_roster().has_had_standby())
-      replicator_.start_standby_wait(step_down);
     coordinator_.set_query_handler(std::bind_front(&QueryBroker::handle_request, &queries_));
   }
 
   void handle_message(LinkId link, std::string_view message) override {
-    if (replicator_.is_awaiting_standby() &&
-        !std::holds_alternative<StandbyFrame>(decode_value<Message>(message).value_or(ContactQuery{})))
-      return environment_.close_link(link);
     coordinator_.handle_message(link, message);
   }
   void handle_link_closed(LinkId link, const Error& error) override {
-    replicator_.handle_link_closed(link);
+    replicator_.handle_link_closed(link, error);
     coordinator_.handle_link_closed(link, error);
   }
   void advance_time() override {
-    if (replicator_.is_awaiting_standby()) return environment_.set_wakeup(replicator_.get_wait_end());
+    if (replicator_.lacks_journal()) return replicator_.step_down();
     coordinator_.advance_time();
     groups_.stop_idle_plugins();
   }
@@ -57,7 +47,23 @@ class FrontEndMachine final : public FrontEnd {
   Replicator& get_replicator() override { return replicator_; }
   uint64_t get_term() override { return tgfs::get_term(coordinator_.get_session().epoch); }
   void remove_daemons(const NameSet& names, Callback<void> on_done) override {
-    coordinator_.remove_daemons(names, std::move(on_done));
+    const Roster& roster = coordinator_.get_roster();
+    if (const auto runs = names.get_runs();
+        runs.size() == 1 && runs[0].count == 1 && names.contains(kStandbyName)) {
+      // A daemon can have that name too.
+      const NodeId id = roster.find_daemon(kStandbyName);
+      if (id == kNoNode || !roster.get_failed_daemons().contains(id)) {
+        if (Status status = replicator_.remove_standby(); status || id == kNoNode)
+          return on_done(std::move(status));
+      }
+    }
+    // A removal cannot be reverted, so the first commit refuses it while no quorum is reachable.
+    replicator_.commit_changes([this, names, on_done = std::move(on_done)](const Status& status) {
+      if (!status) return on_done(status);
+      coordinator_.remove_daemons(names, [this, on_done](const Status& removal) {
+        removal ? replicator_.commit_changes(on_done) : on_done(removal);
+      });
+    });
   }
 
   std::vector<DaemonStatus> get_topology() override {
@@ -121,6 +127,13 @@ class FrontEndMachine final : public FrontEnd {
   }
 
  private:
+  void step_down(const Coordinator::SuccessorHandler& on_successor, const ContactReport& report) {
+    if (on_successor) on_successor(report);
+    environment_.request_exit(
+        make_error(ESTALE, "the front end at {} has the session's state{}", report.front_end_address,
+                   on_successor ? "" : "; start this one with --restart to make it the standby"));
+  }
+
   Environment& environment_;
   DaemonIdentity identity_;
   Coordinator coordinator_;

@@ -44,9 +44,9 @@ struct FrontEndConfig {
   std::function<Status(const DaemonIdentity&)> check_join;        // Optional. An error refuses the daemon.
   ParallelRunner run_tasks = run_serially;                        // For large results.
   LoadLimits load_limits;
-  // Optional. Runs when a daemon reports that a standby has taken over. The front end then exits with ESTALE.
+  // Optional. Runs when another front end has taken over the session, or may have the journal that this one
+  // lacks. The front end then exits with ESTALE.
   std::function<void(const ContactReport& report)> on_successor;
-  bool has_lost_journal = false;  // A standby that has it then takes over. Needs `on_successor`.
 };
 
 class FrontEnd : public StateMachine, public SessionService {

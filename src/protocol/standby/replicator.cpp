@@ -3,183 +3,325 @@
 #include <algorithm>
 
 #include "base/common/event_log.h"
+#include "protocol/standby/roster_records.h"
+#include "protocol/standby/takeover_phase.h"
 
 namespace tgfs {
 namespace {
 
-constexpr Duration kTickInterval = std::chrono::seconds(1);
-// A join waits this long for the standby to have the new daemon.
-constexpr Duration kMaxMirrorWait = std::chrono::seconds(1);
-// A standby without a link connects every 100 ms.
-constexpr Duration kMaxStandbyWait = std::chrono::milliseconds(1500);
-constexpr size_t kMaxWitnessCount = 7;
-constexpr size_t kMaxReserveCount = 16;
-constexpr const char* kStandbyKey = "standby";  // Its address, in JournalTable::kLineage.
+using namespace std::chrono_literals;
+using replication::kProbeInterval;
+using replication::send_frame;
 
-// A daemon on the primary's own host is lost with it, so it serves only if there is no other.
-std::vector<std::string> choose_witnesses(const Route& route, const Roster& roster,
-                                          std::string_view own_host) {
-  std::vector<std::string> candidates;
-  for (const RoutePointer& child : route.children) {
-    if (roster.get_entries()[child->id].health == Health::kUp) candidates.push_back(child->address);
-  }
-  const auto is_local = [own_host](const std::string& address) { return get_host(address) == own_host; };
-  if (!std::ranges::all_of(candidates, is_local)) std::erase_if(candidates, is_local);
-  std::vector<std::string> witnesses;
-  const size_t count = std::min(candidates.size(), kMaxWitnessCount);
-  for (size_t index = 0; index < count; ++index)
-    witnesses.push_back(candidates[index * candidates.size() / count]);
-  return witnesses;
-}
-
-std::vector<std::string> choose_reserve_witnesses(std::span<const RosterEntry> entries) {
-  std::vector<std::string> witnesses;
-  const size_t count = std::min(entries.size(), kMaxReserveCount);
-  for (size_t index = 0; index < count; ++index) {
-    const RosterEntry& entry = entries[index * entries.size() / count];
-    if (entry.has_joined() && !entry.has_failed()) witnesses.push_back(entry.identity.address);
-  }
-  return witnesses;
-}
+// Below the default timeout of a call, so that its client gets the cause.
+constexpr Duration kCommitTimeout = 3s;
+constexpr Duration kMaxStandbySilence = 2s;
+constexpr Duration kConnectTimeout = 500ms;
 
 }  // namespace
 
-Replicator::Replicator(Environment& environment, Coordinator& coordinator, std::string own_address)
-    : environment_(environment), coordinator_(coordinator), own_address_(std::move(own_address)) {
-  coordinator.set_standby_handler(std::bind_front(&Replicator::handle_frame, this),
-                                  std::bind_front(&Replicator::mirror_roster, this));
+bool Replicator::StandbyLink::is_responsive() const {
+  return link != kNoLink && silent_tick_count * kProbeInterval <= kMaxStandbySilence;
+}
+
+Replicator::Replicator(Environment& environment, Coordinator& coordinator, const DaemonIdentity& identity,
+                       bool has_fixed_port, Coordinator::SuccessorHandler on_step_down)
+    : environment_(environment),
+      coordinator_(coordinator),
+      self_{identity.incarnation, identity.address},
+      has_fixed_port_(has_fixed_port),
+      on_step_down_(std::move(on_step_down)),
+      replica_(std::in_place, std::make_shared<StateJournal>(), self_.id),
+      witnesses_(environment, coordinator.get_roster()) {
+  coordinator.set_replication_handlers(
+      {.own_address = self_.address,
+       .on_frame = std::bind_front(&Replicator::handle_frame, this),
+       .check_other_front_end = std::bind_front(&Replicator::check_other_front_end, this),
+       .mirror = std::bind_front(&Replicator::mirror_roster, this)});
 }
 
 std::shared_ptr<StateJournal> Replicator::attach_journal(std::shared_ptr<StateJournal> journal) {
-  journal_ = std::move(journal);
-  // A daemon that joins before the standby has connected again must know its address too.
-  const std::string address = journal_->load_records(JournalTable::kLineage)[kStandbyKey];
-  if (address != own_address_) coordinator_.set_standby_address(address);
+  const replication::ReplicaState& state = replica_.emplace(std::move(journal), self_.id).get_state();
+  self_.id = state.id;
+  marker_ = state.marker;
+  marker_.version = {};
+  marker_.primary_address = self_.address;
+  if (has_history()) {
+    resolve_roster_update(*this, /*should_keep=*/false);
+    has_inherited_roster_ = is_roster_complete(load_journal_roster(*this));
+    save_marker();
+    voting_witnesses_ = marker_.configuration.list_witnesses();
+    witnesses_.adopt_witnesses(marker_.configuration);
+  }
+  coordinator_.start_timer(environment_.get_time(), [this] {
+    if (has_history()) coordinator_.record_standby(get_peer_address());
+    run_tick();
+  });
   return {std::shared_ptr<void>(), this};
 }
 
-void Replicator::put_record(JournalTable table, const std::string& key, std::string_view value) {
-  journal_->put_record(table, key, value);
-  send_change(JournalChange{table, key, value});
+std::string Replicator::get_peer_address() const {
+  return coordinator_.get_roster().find_other_front_end(self_.address);
 }
 
-void Replicator::erase_record(JournalTable table, const std::string& key) {
-  journal_->erase_record(table, key);
-  send_change(JournalChange{table, key});
-}
+void Replicator::step_down() { check_other_front_end({.front_end_address = get_peer_address()}); }
 
-void Replicator::send_change(const replication::Frame& frame) {
-  if (has_sent_snapshot_) send_frame(environment_, link_, frame);
+// Invariant: a front end never raises its epoch above that of another host's. Its waiting writes would then
+// follow those of its successor.
+bool Replicator::check_other_front_end(const ContactReport& report) {
+  const bool is_other = !report.front_end_address.empty() && report.front_end_address != self_.address;
+  const TakeoverEvidence evidence{
+      .is_superseded = is_other && (report.epoch > coordinator_.get_session().epoch || !has_history())};
+  if (!has_stepped_down() && get_next_phase(TakeoverPhase::kLeading, evidence) != TakeoverPhase::kLeading) {
+    detach_journal();
+    std::exchange(on_step_down_, nullptr)(report);
+  }
+  return has_stepped_down();
 }
 
 void Replicator::handle_frame(LinkId link, std::string_view bytes) {
   const auto frame = decode_value<replication::Frame>(bytes);
-  if (const auto* subscription = frame ? std::get_if<replication::Subscription>(&*frame) : nullptr) {
-    if (is_awaiting_standby() && subscription->has_state)
-      return hand_over(link, subscription->standby_address);
-    if (is_awaiting_standby()) wait_end_ = {};
-    return accept_standby(link, subscription->standby_address);
-  }
-  if (link != link_) return;  // A refused standby closes its link itself.
-  if (!frame) return close_link();
-  silent_tick_count_ = 0;
-  if (const auto* data = std::get_if<replication::ClientData>(&*frame)) {
+  if (is_detached_) return;
+  if (!frame) return link == standby_.link ? close_standby_link() : environment_.close_link(link);
+  if (link == standby_.link) standby_.silent_tick_count = 0;
+  if (const auto* subscription = std::get_if<replication::Subscription>(&*frame)) {
+    accept_standby(link, *subscription);
+  } else if (const auto* status = std::get_if<replication::ReplicaStatus>(&*frame)) {
+    handle_status(link, *status);
+  } else if (const auto* probe = std::get_if<replication::Probe>(&*frame)) {
+    check_other_front_end({.epoch = probe->epoch, .front_end_address = probe->primary_address});
+  } else if (link != standby_.link) {
+    return;  // A refused standby or a candidate closes its link itself.
+  } else if (const auto* data = std::get_if<replication::ClientData>(&*frame)) {
     clients_.on_data(data->bytes);
-  } else if (std::holds_alternative<replication::StatusQuery>(*frame)) {
-    send_status();
-  } else if (unacknowledged_count_ > 0 && --unacknowledged_count_ == 0) {
-    finish_mirroring();
+  } else if (std::holds_alternative<replication::MarkerQuery>(*frame)) {
+    if (has_unmarked_change_) return send_marker();
+    if (standby_.has_snapshot) send_frame(environment_, link, marker_);
+  } else if (std::holds_alternative<replication::Resignation>(*frame)) {
+    const bool is_voter = std::ranges::count(marker_.configuration.current.front_ends, standby_.voter) > 0;
+    close_standby_link();
+    if (is_voter) std::ignore = remove_standby();
   }
 }
 
-void Replicator::start_standby_wait(Coordinator::SuccessorHandler on_handover) {
-  on_handover_ = std::move(on_handover);
-  wait_end_ = environment_.get_time() + kMaxStandbyWait;
+void Replicator::handle_status(LinkId link, const replication::ReplicaStatus& status) {
+  const replication::ReplicaState& state = status.state;
+  const bool is_witness = witnesses_.handle_status(link, status);
+  if (link == absent_peer_.link) absent_peer_.refusal_count = 0;
+  if (state.promised_epoch > coordinator_.get_session().epoch &&
+      check_other_front_end({.epoch = state.promised_epoch, .front_end_address = state.promised_address}))
+    return;
+  if (link == standby_.link && state.marker.version.first == marker_.version.first &&
+      state.marker.history_id == marker_.history_id) {
+    standby_.acknowledged_counter = state.marker.version.second;
+  } else if (!is_witness) {
+    return;
+  }
+  finish_commits();
 }
 
-void Replicator::hand_over(LinkId link, const std::string& address) {
-  const uint64_t epoch = coordinator_.get_session().epoch;
-  send_frame(environment_, link, replication::Handover{epoch});
-  wait_end_ = kNever;
-  // With a witness, this host takes over again if the standby is lost now.
-  const std::vector<std::string> witnesses =
-      choose_reserve_witnesses(coordinator_.get_roster().get_entries());
-  on_handover_({.epoch = epoch,
-                .front_end_address = address,
-                .sender_address = witnesses.empty() ? "" : witnesses.front()});
-}
-
-void Replicator::accept_standby(LinkId link, const std::string& address) {
-  if (link == link_) return;
-  if (link_ != kNoLink && address != standby_address_ && silent_tick_count_ <= kMaxLateTickCount) {
-    const Error refusal{EBUSY, fmt::format("the front end already has a standby at {}", standby_address_)};
+void Replicator::accept_standby(LinkId link, const replication::Subscription& subscription) {
+  const auto& [address, state] = subscription;
+  if (link == standby_.link) return;
+  // Invariant: empty state never replaces a standby's, and neither does that of a lower epoch.
+  if (state.has_history() &&
+      check_other_front_end({.epoch = state.promised_epoch, .front_end_address = address}))
+    return;
+  if (standby_.is_responsive() && address != standby_.voter.address) {
+    const Error refusal{EBUSY,
+                        fmt::format("the front end already has a standby at {}", standby_.voter.address)};
     return send_frame(environment_, link, replication::Dismissal{refusal});
   }
-  close_link();
+  close_standby_link();
   log_event("the standby at {} has connected", address);
-  link_ = link;
-  standby_address_ = address;
-  check_link();
-  journal_->put_record(JournalTable::kLineage, kStandbyKey, address);
-  coordinator_.set_standby_address(address);
-  coordinator_.save_roster_for_standby();
-}
-
-// Invariant: a responsive standby has each daemon before its admission, and so never omits one silently.
-void Replicator::mirror_roster(const RosterUpdate& update, std::function<void()> on_done) {
-  if (link_ == kNoLink || (!has_sent_snapshot_ && !update.is_snapshot)) return on_done();
-  send_frame(environment_, link_, replication::RosterChange{update.bytes, update.seal, update.is_snapshot});
-  if (!std::exchange(has_sent_snapshot_, true)) {
-    for (const JournalTable table : kJournalTables) {
-      for (const auto& [key, value] : journal_->load_records(table))
-        send_change(JournalChange{table, key, value});
-    }
-    send_status();
+  standby_ = {.link = link, .voter = {state.id, address}};
+  if (!has_history()) {
+    marker_.history_id = self_.id;
+    set_configuration({{.front_ends = {self_}}});
   }
-  // A standby that lags delays only one update.
-  if (++unacknowledged_count_ > 1) return on_done();
-  on_mirrored_ = std::move(on_done);
-  mirror_timer_ =
-      coordinator_.start_timer(environment_.get_time() + kMaxMirrorWait, [this] { finish_mirroring(); });
+  coordinator_.record_standby(address);
+  probe_witnesses();
+  send_snapshots();
 }
 
-void Replicator::finish_mirroring() {
-  coordinator_.cancel_timer(mirror_timer_);
-  if (on_mirrored_) std::exchange(on_mirrored_, nullptr)();
+void Replicator::close_standby_link() {
+  if (standby_.link == kNoLink) return;
+  log_event("the link to the standby at {} has ended", standby_.voter.address);
+  environment_.close_link(std::exchange(standby_, {}).link);
+  clients_.on_disconnect();
 }
 
-void Replicator::send_status() {
-  std::vector<std::string> witnesses =
-      choose_witnesses(coordinator_.get_route(), coordinator_.get_roster(), get_host(own_address_));
-  has_witnesses_ |= has_sent_snapshot_ && !witnesses.empty();
-  send_change(replication::PrimaryStatus{coordinator_.get_session().epoch, std::move(witnesses),
-                                         choose_reserve_witnesses(coordinator_.get_roster().get_entries())});
+void Replicator::handle_link_closed(LinkId link, const Error& error) {
+  witnesses_.handle_link_closed(link);
+  if (link == standby_.link) close_standby_link();
+  if (link != absent_peer_.link) return;
+  absent_peer_.link = kNoLink;
+  absent_peer_.refusal_count = error.code == ECONNREFUSED ? absent_peer_.refusal_count + 1 : 0;
 }
 
-// It counts ticks, so that the primary's own pause closes no link.
-void Replicator::check_link() {
-  if (silent_tick_count_++ * kTickInterval >= replication::kLinkTimeout) return close_link();
-  check_timer_ = coordinator_.start_timer(environment_.get_time() + kTickInterval, [this] { check_link(); });
+void Replicator::send_client_data(std::string_view bytes) {
+  if (standby_.has_snapshot && !is_detached_)
+    send_frame(environment_, standby_.link, replication::ClientData{bytes});
 }
 
 void Replicator::dismiss_standby() {
-  if (link_ != kNoLink) send_frame(environment_, link_, replication::Dismissal{});
+  if (standby_.link != kNoLink) send_frame(environment_, standby_.link, replication::Dismissal{});
 }
 
-void Replicator::handle_link_closed(LinkId link) {
-  if (link == link_) close_link();
+void Replicator::put_record(JournalTable table, const std::string& key, std::string_view value) {
+  send_change({table, key, value});
 }
 
-void Replicator::close_link() {
-  if (link_ == kNoLink) return;
-  log_event("the link to the standby at {} has ended", standby_address_);
-  environment_.close_link(std::exchange(link_, kNoLink));
-  coordinator_.cancel_timer(check_timer_);
-  has_sent_snapshot_ = has_witnesses_ = false;
-  silent_tick_count_ = 0;
-  unacknowledged_count_ = 0;
-  clients_.on_disconnect();
-  finish_mirroring();
+void Replicator::erase_record(JournalTable table, const std::string& key) { send_change({table, key}); }
+
+void Replicator::replace_records(Tables tables) {
+  for (const JournalTable table : {JournalTable::kRoster, JournalTable::kReplica})
+    tables[table] = load_records(table);
+  replica_->get_journal().replace_records(std::move(tables));
+}
+
+// Invariant: the own journal has each change first, so a successor on this host has the highest version.
+void Replicator::send_change(const JournalChange& change) {
+  if (is_detached_) return;
+  replica_->get_journal().apply_change(change);
+  if (change.table == JournalTable::kReplica) return;
+  has_unmarked_change_ = true;
+  if (standby_.has_snapshot) send_frame(environment_, standby_.link, change);
+  if (needs_witness_records_) witnesses_.send_change(change, voting_witnesses_);
+}
+
+// Invariant: every successor has a daemon before its admission.
+void Replicator::mirror_roster(const RosterUpdate& update, bool has_admissions,
+                               std::function<void(Status)> on_done) {
+  if (is_detached_) return;
+  // The journal has no roster or that of an earlier process, which only a snapshot can continue.
+  if (!has_history() || !(has_mirrored_snapshot_ || update.is_snapshot)) return on_done({});
+  put_roster_update(*this, update);
+  const auto resolve_update = [this, on_done = std::move(on_done)](const Status& status) {
+    if (is_detached_) return;
+    resolve_roster_update(*this, status.has_value());
+    has_mirrored_snapshot_ |= status.has_value();
+    send_snapshots();
+    on_done(status);
+  };
+  has_admissions ? commit_changes(resolve_update) : resolve_update({});
+}
+
+void Replicator::send_snapshots() {
+  if (!has_mirrored_snapshot_ && !has_inherited_roster_) return;
+  bool has_sent = needs_witness_records_ && witnesses_.send_snapshots(*replica_, voting_witnesses_);
+  if (standby_.link != kNoLink && !std::exchange(standby_.has_snapshot, true)) {
+    replica_->send_snapshot(environment_, standby_.link);
+    has_sent = true;
+  }
+  if (has_sent) send_marker();
+}
+
+void Replicator::send_marker() {
+  if (marker_.version.first != coordinator_.get_session().epoch) save_marker();
+  has_unmarked_change_ = false;
+  ++marker_.version.second;
+  if (standby_.has_snapshot) send_frame(environment_, standby_.link, marker_);
+  witnesses_.send_change(marker_, voting_witnesses_);
+}
+
+void Replicator::save_marker() {
+  marker_.version.first = coordinator_.get_session().epoch;
+  replication::Marker own_marker = marker_;
+  own_marker.version.second = UINT64_MAX;
+  replica_->save_marker(own_marker);
+}
+
+void Replicator::commit_changes(std::function<void(Status)> on_done) {
+  if (is_detached_) return;  // The client gets its answer from the successor.
+  if (!has_history()) return on_done({});
+  send_marker();
+  const uint64_t counter = marker_.version.second;
+  commits_.push_back({counter, std::move(on_done),
+                      coordinator_.start_timer(environment_.get_time() + kCommitTimeout,
+                                               [this, counter] { expire_commit(counter); })});
+  finish_commits();
+}
+
+bool Replicator::is_committed(uint64_t counter) const {
+  ReplicaIds ids{self_.id};
+  if (standby_.acknowledged_counter >= counter) ids.insert(standby_.voter.id);
+  witnesses_.collect_acknowledgments({marker_.version.first, counter}, ids);
+  return marker_.configuration.is_quorum(ids);
+}
+
+void Replicator::finish_commits() {
+  if (!has_history() || is_detached_) return;
+  update_configuration();
+  if (standby_.acknowledged_counter == marker_.version.second &&
+      marker_.configuration.is_quorum({self_.id, standby_.voter.id}) &&
+      std::exchange(needs_witness_records_, false))
+    witnesses_.release_records();
+  while (!is_detached_ && !commits_.empty() && is_committed(commits_.front().counter)) {
+    const PendingCommit commit = std::move(commits_.front());
+    commits_.pop_front();
+    coordinator_.cancel_timer(commit.timer);
+    commit.on_done({});
+  }
+}
+
+void Replicator::expire_commit(uint64_t counter) {
+  const auto position = std::ranges::find(commits_, counter, &PendingCommit::counter);
+  const auto on_done = std::move(position->on_done);
+  commits_.erase(position);
+  on_done(
+      make_error(ETIMEDOUT,
+                 "neither the other front end at {} nor a majority of the witnesses has stored the change; "
+                 "if that front end is gone, run `tgfs remove {}`",
+                 get_peer_address(), kStandbyName));
+}
+
+// It counts ticks, so that the primary's own pause closes no link.
+void Replicator::run_tick() {
+  if (is_detached_) return;
+  coordinator_.start_timer(environment_.get_time() + kProbeInterval, [this] { run_tick(); });
+  if (has_history() || has_fixed_port_) probe_witnesses();
+  if (!has_history()) return witnesses_.dismiss_witnesses({});
+  ++configuration_tick_count_;
+  if (standby_.link != kNoLink && ++standby_.silent_tick_count * kProbeInterval >= replication::kLinkTimeout)
+    close_standby_link();
+  probe_absent_peer();
+  // The standby has had a whole interval to acknowledge the previous tick's marker.
+  ReplicaIds current_ids{self_.id};
+  if (standby_.acknowledged_counter >= tick_counter_) current_ids.insert(standby_.voter.id);
+  needs_witness_records_ |= tick_counter_ > 0 && !marker_.configuration.is_quorum(current_ids);
+  send_snapshots();
+  send_marker();
+  tick_counter_ = marker_.version.second;
+  finish_commits();
+}
+
+void Replicator::probe_witnesses() {
+  const std::string peer_address = get_peer_address();
+  std::set<std::string_view> excluded_hosts{get_host(self_.address)};
+  // No partition separates two front ends on one host, whose node servers therefore have a vote.
+  if (!peer_address.empty() && !excluded_hosts.insert(get_host(peer_address)).second) excluded_hosts.clear();
+  witnesses_.choose_witnesses(excluded_hosts);
+  witnesses_.send_probes({coordinator_.get_session().epoch, self_.address});
+}
+
+// A front end that returns there without its directory has no other way to learn of this one.
+void Replicator::probe_absent_peer() {
+  AbsentPeer& peer = absent_peer_;
+  const std::string address = get_peer_address();
+  const bool is_absent = !address.empty() && !standby_.is_responsive();
+  if (peer.link != kNoLink && (!is_absent || (++peer.link_tick_count * kProbeInterval >= kConnectTimeout &&
+                                              environment_.is_host_silent(peer.link)))) {
+    environment_.close_link(std::exchange(peer.link, kNoLink));
+    if (is_absent) peer.refusal_count = 0;
+  }
+  peer.tick_count = is_absent ? peer.tick_count + 1 : 0;
+  if (!is_absent) return;
+  if (peer.link == kNoLink) {
+    peer.link = environment_.open_link(address);
+    peer.link_tick_count = 0;
+  }
+  send_frame(environment_, peer.link, replication::Probe{coordinator_.get_session().epoch, self_.address});
 }
 
 }  // namespace tgfs

@@ -1,68 +1,128 @@
-// The primary's side of the link to its standby: sends the roster and the journal, and each of their changes.
+// The primary's side of the replication: sends the journal to its standby, or else to its witnesses, decides
+// when a change is committed, and keeps the set of voters current. See journal/takeover-protocol.md.
 #pragma once
 
+#include <deque>
+
 #include "protocol/overlay/coordinator.h"
-#include "protocol/standby/replication.h"
+#include "protocol/standby/witness_links.h"
 
 namespace tgfs {
 
-// As a StateJournal, it passes each change to the attached journal and to the standby.
+// As a StateJournal, it passes each change to the attached journal and to the other replicas.
 class Replicator final : public StateJournal {
  public:
-  Replicator(Environment& environment, Coordinator& coordinator, std::string own_address);
+  // `on_step_down` runs at most once. No later change reaches a journal.
+  Replicator(Environment& environment, Coordinator& coordinator, const DaemonIdentity& identity,
+             bool has_fixed_port, Coordinator::SuccessorHandler on_step_down);
 
   // Returns the journal that the front end must use instead of `journal`. It is valid as long as this object.
+  // Precedes the first event.
   std::shared_ptr<StateJournal> attach_journal(std::shared_ptr<StateJournal> journal);
+  // Ignores all later changes. The exit of a front end closes its files, which its successor must inherit.
+  void detach_journal() { is_detached_ = true; }
+  // Whether the saved roster names another front end, which may have the journal that this one lacks. The
+  // first event must then be `step_down`, because a heartbeat would make the nodes release all groups.
+  bool lacks_journal() const { return !has_history() && !get_peer_address().empty(); }
+  // Whether that is so, or a daemon or a standby may be about to show it.
+  bool may_lack_journal() const {
+    return lacks_journal() || (!has_history() && coordinator_.get_roster().is_awaiting_lost_daemons());
+  }
+  void step_down();
+  bool has_stepped_down() const { return !on_step_down_; }
+
   void set_client_handlers(replication::ClientHandlers handlers) { clients_ = std::move(handlers); }
-  void send_client_data(std::string_view bytes) { send_change(replication::ClientData{bytes}); }
+  void send_client_data(std::string_view bytes);
   // Ends the standby, because the session has ended.
   void dismiss_standby();
-  // Whether a standby has the state and the witnesses that it needs to take over.
-  bool has_standby() const { return has_witnesses_ && silent_tick_count_ <= kMaxLateTickCount; }
-  void handle_link_closed(LinkId link);
+  // Whether a standby has the state and the votes that it needs to take over.
+  bool has_standby() const { return standby_.can_take_over && standby_.is_responsive(); }
+  // The operator vouches that the other front end serves no client, and will not take over.
+  Status remove_standby();
+  void handle_link_closed(LinkId link, const Error& error);
 
-  // For a front end without the session's journal, whose first heartbeat makes the nodes release all groups.
-  // It waits a short time for a standby that has the journal, and then runs `on_handover` instead.
-  void start_standby_wait(Coordinator::SuccessorHandler on_handover);
-  // While this is in the future, the front end must contact no daemon.
-  TimePoint get_wait_end() const { return wait_end_; }
-  bool is_awaiting_standby() const { return environment_.get_time() < wait_end_; }
-
-  Records load_records(JournalTable table) const override { return journal_->load_records(table); }
+  const Tables& get_tables() const override { return replica_->get_journal().get_tables(); }
   void put_record(JournalTable table, const std::string& key, std::string_view value) override;
   void erase_record(JournalTable table, const std::string& key) override;
-  // Precedes the first event, so no standby has the records.
-  void clear_records() override { journal_->clear_records(); }
+  // Keeps the replica and the roster. Precedes the first event, so no other replica has the records.
+  void replace_records(Tables tables) override;
+  void commit_changes(std::function<void(Status)> on_done) override;
 
  private:
-  static constexpr int kMaxLateTickCount = 2;
+  struct StandbyLink {
+    LinkId link = kNoLink;
+    Voter voter;
+    bool has_snapshot = false;
+    bool can_take_over = false;
+    int silent_tick_count = 0;
+    uint64_t acknowledged_counter = 0;
 
+    bool is_responsive() const;
+  };
+
+  // The other front end while it is not connected.
+  struct AbsentPeer {
+    LinkId link = kNoLink;
+    int link_tick_count = 0;
+    int tick_count = 0;
+    int refusal_count = 0;  // In succession.
+  };
+
+  struct PendingCommit {
+    uint64_t counter = 0;
+    std::function<void(Status)> on_done;
+    Coordinator::TimerId timer;
+  };
+
+  bool has_history() const { return marker_.history_id != 0; }
+  std::string get_peer_address() const;
+  // Returns whether the front end has stepped down.
+  bool check_other_front_end(const ContactReport& report);
   void handle_frame(LinkId link, std::string_view bytes);
-  void accept_standby(LinkId link, const std::string& address);
-  void hand_over(LinkId link, const std::string& address);
-  void mirror_roster(const RosterUpdate& update, std::function<void()> on_done);
-  void finish_mirroring();
-  void send_change(const replication::Frame& frame);
-  void send_status();
-  void check_link();
-  void close_link();
+  void handle_status(LinkId link, const replication::ReplicaStatus& status);
+  void accept_standby(LinkId link, const replication::Subscription& subscription);
+  void close_standby_link();
+  void mirror_roster(const RosterUpdate& update, bool has_admissions, std::function<void(Status)> on_done);
+
+  void run_tick();
+  void probe_witnesses();
+  void probe_absent_peer();
+  void send_change(const JournalChange& change);
+  void send_marker();
+  void send_snapshots();
+  bool is_committed(uint64_t counter) const;
+  void finish_commits();
+  void expire_commit(uint64_t counter);
+
+  VoterSet choose_voters() const;
+  void update_configuration();
+  void set_configuration(Configuration configuration);
+  // Whether the standby's start proves that the other front end of the configuration has lost its state.
+  bool is_peer_replaced() const;
+  void save_marker();
 
   Environment& environment_;
   Coordinator& coordinator_;
-  std::string own_address_;
-  std::shared_ptr<StateJournal> journal_ = std::make_shared<StateJournal>();
+  Voter self_;
+  bool has_fixed_port_;
+  Coordinator::SuccessorHandler on_step_down_;
+  std::optional<Replica> replica_;
+  replication::Marker marker_;  // The latest that was sent.
+  std::vector<Voter> voting_witnesses_;
+  WitnessLinks witnesses_;
+  StandbyLink standby_;
+  AbsentPeer absent_peer_;
   replication::ClientHandlers clients_;
-  LinkId link_ = kNoLink;
-  std::string standby_address_;
-  bool has_sent_snapshot_ = false;
-  bool has_witnesses_ = false;
-  int silent_tick_count_ = 0;
-  uint64_t unacknowledged_count_ = 0;  // Of the roster's changes.
-  std::function<void()> on_mirrored_;
-  TimePoint wait_end_;
-  Coordinator::SuccessorHandler on_handover_;
-  Coordinator::TimerId check_timer_;
-  Coordinator::TimerId mirror_timer_;
+  std::deque<PendingCommit> commits_;
+  uint64_t configuration_counter_ = 1;  // Of the first marker with the present configuration.
+  int configuration_tick_count_ = 0;    // Since then.
+  uint64_t tick_counter_ = 0;           // Of the marker at the previous tick.
+  bool has_proposed_next_set_ = false;  // As opposed to an earlier primary.
+  bool has_unmarked_change_ = true;
+  bool has_inherited_roster_ = false;
+  bool has_mirrored_snapshot_ = false;
+  bool needs_witness_records_ = false;
+  bool is_detached_ = false;
 };
 
 }  // namespace tgfs

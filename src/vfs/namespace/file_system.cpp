@@ -279,15 +279,21 @@ std::vector<std::function<void()>>* FileSystem::find_wait_list(std::string_view 
 
 void FileSystem::guess_jobs(Callback<Listing> on_done) { context_->service.guess_jobs(std::move(on_done)); }
 
-Status FileSystem::make_directory(std::string_view path, pid_t owner_pid) {
-  return parse_group_directory(path, get_budget()).and_then([this, owner_pid](const Path& group) {
-    return groups_->add_group(group, owner_pid);
-  });
+void FileSystem::make_directory(std::string_view path, Callback<void> on_done) {
+  const Result<Path> group = parse_group_directory(path, get_budget());
+  group ? groups_->add_group(*group, /*owner_pid=*/0, std::move(on_done)) : on_done(forward_error(group));
 }
 
-Status FileSystem::remove_directory(std::string_view path) {
-  return parse_group_directory(path, get_budget()).and_then([this](const Path& group) {
-    return groups_->remove_group(group);
+void FileSystem::remove_directory(std::string_view path, Callback<void> on_done) {
+  const Result<Path> group = parse_group_directory(path, get_budget());
+  group ? groups_->remove_group(*group, std::move(on_done)) : on_done(forward_error(group));
+}
+
+Status FileSystem::make_temporary_group(std::string_view path, pid_t owner_pid) {
+  return parse_group_directory(path, get_budget()).and_then([this, owner_pid](const Path& group) {
+    Status result;
+    groups_->add_group(group, owner_pid, [&result](const Status& status) { result = status; });
+    return result;
   });
 }
 

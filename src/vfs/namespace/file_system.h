@@ -72,11 +72,14 @@ class FileSystem {
   uint32_t get_lineage_id() const;
   void guess_jobs(Callback<Listing> on_done);
   const std::shared_ptr<MemoryBudget>& get_budget() const;
-  // `owner_pid` is the client of a temporary group.
-  Status make_directory(std::string_view path, pid_t owner_pid = 0);
+  // A successor has the change of these two calls before they succeed, unless the group is temporary.
+  void make_directory(std::string_view path, Callback<void> on_done);
+  void remove_directory(
+      std::string_view path, Callback<void> on_done = [](const Status& /*status*/) {});
+  // `owner_pid` is the group's client, and not 0.
+  Status make_temporary_group(std::string_view path, pid_t owner_pid);
   // Returns the `owner_pid` of each temporary group, by its path.
   std::map<std::string, pid_t> list_temporary_groups() const;
-  Status remove_directory(std::string_view path);
 
  private:
   struct Route;

@@ -109,7 +109,7 @@ GroupsSubtree::GroupsSubtree(const std::shared_ptr<FileContext>& context)
     const auto group = std::make_shared<NamedGroup>(context_, memory, name);
     if (const Status status = group->restore_record(record); !status) {
       log_event("the group '{}' is lost: {}", name, status.error().message);
-      group->erase_record();
+      context->journal->erase_record(JournalTable::kNamedGroups, name);
       continue;
     }
     groups_.emplace(name, group);
@@ -124,22 +124,40 @@ std::map<std::string, pid_t> GroupsSubtree::list_temporary_groups() const {
   return owners;
 }
 
-Status GroupsSubtree::add_group(const Path& path, pid_t owner_pid) {
-  const std::string& name = path.components[1].text;
-  if (name.size() > NAME_MAX) return make_path_error(ENAMETOOLONG, path);
-  if (groups_.contains(name)) return make_path_error(EEXIST, path);
-  auto memory = reserve_memory(service_.get_budget(), kNamedGroupBytes, MemoryUse::kRead);
-  if (!memory) return forward_error(memory);
-  (groups_[name] = std::make_shared<NamedGroup>(context_, std::move(*memory), name, owner_pid))
-      ->save_record();
-  return {};
+void GroupsSubtree::defer_change(std::function<void()> change, Callback<void> on_done) {
+  context_.lock()->journal->commit_changes(
+      [change = std::move(change), on_done = std::move(on_done)](const Status& status) {
+        status ? change() : on_done(status);
+      });
 }
 
-Status GroupsSubtree::remove_group(const Path& path) {
-  const auto entry = groups_.extract(path.components[1].text);
-  if (entry.empty()) return make_path_error(ENOENT, path);
-  entry.mapped()->erase_record();
-  return {};
+void GroupsSubtree::add_group(const Path& path, pid_t owner_pid, Callback<void> on_done) {
+  const std::string& name = path.components[1].text;
+  if (name.size() > NAME_MAX) return on_done(make_path_error(ENAMETOOLONG, path));
+  if (pending_names_.contains(name) && owner_pid == 0)
+    return defer_change([=, this] { add_group(path, owner_pid, on_done); }, on_done);
+  if (groups_.contains(name) || pending_names_.contains(name)) return on_done(make_path_error(EEXIST, path));
+  auto memory = reserve_memory(service_.get_budget(), kNamedGroupBytes, MemoryUse::kRead);
+  if (!memory) return on_done(forward_error(memory));
+  const auto group = std::make_shared<NamedGroup>(context_, std::move(*memory), name, owner_pid);
+  pending_names_.insert(name);
+  group->commit_presence(true, [this, name, group, on_done = std::move(on_done)](const Status& status) {
+    pending_names_.erase(name);
+    if (status) groups_.emplace(name, group);
+    on_done(status);
+  });
+}
+
+void GroupsSubtree::remove_group(const Path& path, Callback<void> on_done) {
+  const std::string& name = path.components[1].text;
+  if (pending_names_.contains(name)) return defer_change([=, this] { remove_group(path, on_done); }, on_done);
+  if (!groups_.contains(name)) return on_done(make_path_error(ENOENT, path));
+  pending_names_.insert(name);
+  groups_.at(name)->commit_presence(false, [this, name, on_done = std::move(on_done)](const Status& status) {
+    pending_names_.erase(name);
+    if (status) groups_.erase(name);
+    on_done(status);
+  });
 }
 
 std::optional<Attributes> GroupsSubtree::predict_attributes(const Path& path) {

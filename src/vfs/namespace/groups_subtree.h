@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "vfs/namespace/named_group.h"
 
@@ -13,8 +14,8 @@ class GroupsSubtree final : public Subtree {
   explicit GroupsSubtree(const std::shared_ptr<FileContext>& context);
 
   // `path` is `groups/NAME`.
-  Status add_group(const Path& path, pid_t owner_pid);
-  Status remove_group(const Path& path);
+  void add_group(const Path& path, pid_t owner_pid, Callback<void> on_done);
+  void remove_group(const Path& path, Callback<void> on_done);
   // FileSystem documents it.
   std::map<std::string, pid_t> list_temporary_groups() const;
 
@@ -27,9 +28,13 @@ class GroupsSubtree final : public Subtree {
   struct Target;
   Result<Target> resolve_path(const Path& path) const;
 
+  // Runs `change` again after the pending change of its name.
+  void defer_change(std::function<void()> change, Callback<void> on_done);
+
   std::weak_ptr<FileContext> context_;
   GroupService& service_;
   std::map<std::string, std::shared_ptr<NamedGroup>> groups_;
+  std::set<std::string> pending_names_;  // Their addition or removal is not committed yet.
 };
 
 }  // namespace tgfs

@@ -18,27 +18,42 @@ struct GroupRecord {
 
 }  // namespace
 
-void NamedGroup::save_record() {
-  if (is_removed_) return;
-  const std::string checkpoint = group_ ? group_->get_service().save_group(group_->get_handle()) : "";
-  context_.lock()->journal->put_record(JournalTable::kNamedGroups, name_,
-                                       encode_value(GroupRecord{owner_pid_, line_, checkpoint}));
+void NamedGroup::update_record() {
+  StateJournal& journal = *context_.lock()->journal;
+  if (!is_present_) return journal.erase_record(JournalTable::kNamedGroups, name_);
+  const std::optional<ScopedGroup>& group = group_ ? group_ : uncommitted_group_;
+  const std::string checkpoint = group ? group->get_service().save_group(group->get_handle()) : "";
+  journal.put_record(JournalTable::kNamedGroups, name_,
+                     encode_value(GroupRecord{owner_pid_, line_, checkpoint}));
+}
+
+void NamedGroup::commit_record(Callback<void> on_done) {
+  update_record();
+  owner_pid_ != 0 ? on_done({}) : context_.lock()->journal->commit_changes(std::move(on_done));
+}
+
+void NamedGroup::commit_presence(bool is_present, Callback<void> on_done) {
+  is_present_ = is_present;
+  commit_record(
+      [this, self = shared_from_this(), is_present, on_done = std::move(on_done)](const Status& status) {
+        if (!status) {
+          is_present_ = !is_present;
+          update_record();
+        }
+        on_done(status);
+      });
 }
 
 Status NamedGroup::restore_record(std::string_view record) {
   const auto [owner_pid, line, checkpoint] = decode_value<GroupRecord>(record).value();
   owner_pid_ = owner_pid;
+  is_present_ = true;
   if (checkpoint.empty()) return {};
   line_ = line;
   selection_ = parse_path(line_).value();
   return context_.lock()
       ->service.restore_group(checkpoint, selection_.options)
       .map([this](GroupHandle handle) { group_.emplace(context_, handle); });
-}
-
-void NamedGroup::erase_record() {
-  is_removed_ = true;
-  context_.lock()->journal->erase_record(JournalTable::kNamedGroups, name_);
 }
 
 void NamedGroup::select_members(std::string_view line, Callback<void> on_done) {
@@ -57,15 +72,27 @@ void NamedGroup::select_members(std::string_view line, Callback<void> on_done) {
       *selection, OpenMode::kDirectory,
       [this, self = shared_from_this(), line = std::string(line), selection, memory,
        on_done = std::move(on_done)](const Result<GroupHandle>& handle) {
-        is_selecting_ = false;
+        is_selecting_ = handle.has_value();
         if (!handle) return on_done(forward_error(handle));
-        group_.emplace(context_, *handle);
+        uncommitted_group_.emplace(context_, *handle);
         line_ = line;
         selection_ = *selection;
         selection_memory_ = *memory;
-        save_record();
-        on_done({});
+        // Another group may have the name of a removed one.
+        if (!is_present_)
+          return finish_selection(on_done, make_error(ENOENT, "the group '{}' was removed", name_));
+        commit_record(std::bind_front(&NamedGroup::finish_selection, self, on_done));
       });
+}
+
+// Invariant: no client uses members that a successor may lack.
+void NamedGroup::finish_selection(const Callback<void>& on_done, const Status& status) {
+  is_selecting_ = false;
+  ScopedGroup group = std::move(uncommitted_group_.value());
+  uncommitted_group_.reset();
+  if (status) group_.emplace(std::move(group));
+  if (!status && is_present_) update_record();
+  on_done(status);
 }
 
 std::string NamedGroup::format_members() const {

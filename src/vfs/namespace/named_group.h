@@ -15,17 +15,16 @@ class NamedGroup : public std::enable_shared_from_this<NamedGroup> {
         name_(std::move(name)),
         owner_pid_(owner_pid) {}
 
-  // The journal has the group from `save_record` or `restore_record` until `erase_record`.
-  void save_record();
+  // Adds the group to the journal, or removes it. After an error the journal is as before.
+  void commit_presence(bool is_present, Callback<void> on_done);
   Status restore_record(std::string_view record);
-  void erase_record();
   pid_t get_owner_pid() const { return owner_pid_; }
 
   // Fixes the membership, once.
   void select_members(std::string_view line, Callback<void> on_done);
   bool is_selected() const { return group_.has_value(); }
   // Empty until the membership is fixed.
-  const std::string& get_selection_line() const { return line_; }
+  std::string get_selection_line() const { return is_selected() ? line_ : ""; }
   std::string format_members() const;
 
   // The calls below require a fixed membership. A `member_path` is relative to the group's directory: its
@@ -38,18 +37,24 @@ class NamedGroup : public std::enable_shared_from_this<NamedGroup> {
   GroupHandle get_handle() const { return group_->get_handle(); }
 
  private:
+  void update_record();
+  void finish_selection(const Callback<void>& on_done, const Status& status);
+  // A temporary group does not wait.
+  void commit_record(Callback<void> on_done);
+
   std::weak_ptr<FileContext> context_;
   SharedReservation memory_;
   std::string name_;
   pid_t owner_pid_;
-  bool is_removed_ = false;
+  bool is_present_ = false;
   SharedReservation members_memory_;
   SharedReservation selection_memory_;
   bool is_selecting_ = false;
   std::string line_;
   Path selection_;
   std::optional<ScopedGroup> group_;
-  std::optional<Result<NameSet>> members_;  // Parsed at first use.
+  std::optional<ScopedGroup> uncommitted_group_;  // Only the journal shows it.
+  std::optional<Result<NameSet>> members_;        // Parsed at first use.
 };
 
 }  // namespace tgfs

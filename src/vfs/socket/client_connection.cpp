@@ -84,7 +84,7 @@ void ClientConnection::release_resources() {
   }
   // Another client may have removed a group already.
   for (const std::string& path : std::exchange(temporary_groups_, {}))
-    std::ignore = context_.file_system.remove_directory(path);
+    context_.file_system.remove_directory(path);
 }
 
 void ClientConnection::replace_connection(ClientConnection& previous) {
@@ -161,6 +161,12 @@ Callback<Value> ClientConnection::make_callback(const ClientCall& call, Handler 
 template <typename Value>
 Callback<Value> ClientConnection::make_callback(const ClientCall& call) {
   return make_callback<Value>(call, [this, call](Value value) { send_reply(call, std::move(value)); });
+}
+
+Callback<void> ClientConnection::make_status_callback(const ClientCall& call) {
+  return [this, call, self = weak_from_this()](const Status& status) {
+    if (!self.expired()) send_status(call, status);
+  };
 }
 
 bool ClientConnection::has_unfinished_file(std::string_view path) const {
@@ -430,14 +436,14 @@ void ClientConnection::handle_request(const ClientCall& call,
 }
 
 void ClientConnection::handle_request(const ClientCall& call, const protocol::MakeDirectoryRequest& request) {
-  send_status(call, context_.file_system.make_directory(request.path));
+  context_.file_system.make_directory(request.path, make_status_callback(call));
 }
 
 void ClientConnection::handle_request(const ClientCall& call,
                                       const protocol::RemoveDirectoryRequest& request) {
   temporary_groups_.erase(std::string(request.path));
   context_.unclaimed_groups.erase(std::string(request.path));
-  send_status(call, context_.file_system.remove_directory(request.path));
+  context_.file_system.remove_directory(request.path, make_status_callback(call));
 }
 
 void ClientConnection::handle_request(const ClientCall& call,
@@ -446,7 +452,8 @@ void ClientConnection::handle_request(const ClientCall& call,
   Status status;
   do {
     path = fmt::format("groups/temporary-{}", ++context_.temporary_group_count);
-    status = context_.file_system.make_directory(path, is_remote_ ? kRemoteClientPid : client_pid_);
+    status = context_.file_system.make_temporary_group(
+        path, is_remote_ || client_pid_ == 0 ? kRemoteClientPid : client_pid_);
   } while (!status && status.error().code == EEXIST);
   if (!status) return send_status(call, status);
   temporary_groups_.insert(path);
@@ -477,9 +484,7 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::Co
 void ClientConnection::handle_request(const ClientCall& call, const protocol::RemoveDaemonsRequest& request) {
   const Result<NameSet> names = NameSet::parse(request.names);
   if (!names) return send_status(call, forward_error(names));
-  context_.session.remove_daemons(*names, [this, call, self = weak_from_this()](const Status& status) {
-    if (!self.expired()) send_status(call, status);
-  });
+  context_.session.remove_daemons(*names, make_status_callback(call));
 }
 
 void ClientConnection::handle_request(const ClientCall& call, const protocol::AddCredentialRequest& request) {

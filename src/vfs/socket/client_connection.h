@@ -117,6 +117,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   // The same, for a value that is the reply.
   template <typename Value>
   Callback<Value> make_callback(const ClientCall& call);
+  Callback<void> make_status_callback(const ClientCall& call);
 
   ServerContext& context_;
   pid_t client_pid_;

@@ -53,7 +53,7 @@ class SocketServer final : public ClientServer {
       const bool is_remote = group.second == kRemoteClientPid || context_.session.get_term() > 0;
       if (is_remote ? Clock::now() < start_time_ + kInheritanceDuration : !has_process_exited(group.second))
         return false;
-      std::ignore = context_.file_system.remove_directory(group.first);
+      context_.file_system.remove_directory(group.first);
       return true;
     });
     if (!context_.unclaimed_groups.empty())

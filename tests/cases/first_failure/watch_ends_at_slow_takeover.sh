@@ -2,7 +2,6 @@
 # `tgfs watch` and `tgfs top` run on the standby's host. The front end's host is lost together with the top relays, so
 # the takeover takes about 12 s. Both commands carry on through a replacement. They exit with 1 at their first timeout.
 # With trigger=0 the relays stay, and the takeover takes 2 s.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 use_mock_ssh same_host
@@ -16,5 +15,5 @@ export TGFS_SESSION=$PWD/standby
 run_tgfs watch sim --after 10s --exit-on stalled
 has_taken_over() { tgfs status 2> /dev/null | grep -q 'takeovers: 1'; }
 wait_until has_taken_over
-check_known_issue expect_status '[45]'
-[[ ! -e top_status ]] || check_known_issue fail_case "expected a running top, got exit status $(< top_status)"
+expect_status '[45]'
+[[ ! -e top_status ]] || fail_case "expected a running top, got exit status $(< top_status)"

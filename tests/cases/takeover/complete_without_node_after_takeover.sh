@@ -4,7 +4,6 @@
 # node, and a path of it gives ENOENT. The join may be refused instead.
 # user: root
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/front_end_hosts.sh"
 trigger=1
@@ -19,4 +18,4 @@ run_command ./on_primary "${simulation[@]}" --daemons sim3 --join-timeout 5s
 sleep 0.5
 ((!trigger)) || wait_until has_counter standby takeovers 1
 run_command ./on_standby tgfs read nodes/@all:filter=count/system/version
-has_output '^partial' || check_known_issue expect_output '^complete: 4 of 4 members ok'
+has_output '^partial' || expect_output '^complete: 4 of 4 members ok'

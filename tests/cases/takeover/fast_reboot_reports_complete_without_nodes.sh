@@ -4,7 +4,6 @@
 # wait 8 s before they join again. Until then each result must have all three nodes or be partial.
 # user: root
 # packages: fuse3 openssh-client openssh-server procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/ssh_hosts.sh"
 trigger=1
@@ -24,5 +23,5 @@ power_off_host head
 boot_host head
 run_on_host head "$start_head && for index in {1..100}; do
   tgfs read nodes/@all:filter=count/system/version 2>&1 | head -1; sleep 0.05; done | uniq -c"
-check_known_issue reject_output 'complete: [12] of'
-check_known_issue expect_output 'complete: 3 of 3|partial'
+reject_output 'complete: [12] of'
+expect_output 'complete: 3 of 3|partial'

@@ -4,7 +4,6 @@
 # and its replacement has neither the roster nor witnesses. It never takes over, although `standbys` was 1.
 # user: root
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/front_end_hosts.sh"
 trigger=1
@@ -22,7 +21,7 @@ sleep 1
 disconnect_host primary
 sleep 4
 rm -f standby/filler
-poll_until 25 has_counter standby takeovers 1 || check_known_issue fail_case 'no takeover within 25 s after the file system had room again'
+poll_until 25 has_counter standby takeovers 1 || fail_case 'no takeover within 25 s after the file system had room again'
 wait_until has_counter standby nodes_up 4
 run_command ./on_standby tgfs read groups/hang/@all:filter=count/status
-check_known_issue expect_output '^complete: 4 of 4 members ok'
+expect_output '^complete: 4 of 4 members ok'

@@ -4,7 +4,6 @@
 # state only after it has saved its roster, so the standby accepts no client again.
 # user: root
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/front_end_hosts.sh"
 trigger=1
@@ -19,6 +18,6 @@ start_standby
 kill -KILL "$(list_front_end_pids 10.0.0.2 | tail -1)"
 sleep 8
 run_command ./on_primary tgfs read jobs/sim/@all:filter=count/status
-check_known_issue expect_output '^complete'
+expect_output '^complete'
 run_command ./on_standby tgfs read jobs/sim/@all:filter=count/status
-check_known_issue expect_output '^complete'
+expect_output '^complete'

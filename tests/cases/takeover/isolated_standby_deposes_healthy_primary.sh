@@ -5,7 +5,6 @@
 # group and the open file that it has confirmed meanwhile.
 # user: root
 # packages: fuse3 procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/front_end_hosts.sh"
 trigger=1
@@ -32,4 +31,4 @@ wait_until has_counter primary nodes_up 8
 grep -h 'takes over\|taken over' standby/logs/* primary/logs/* || true
 cat <&3 || echo 'the open file is lost'
 run_command cat mnt/groups/hang/@all:filter=count/status
-check_known_issue expect_output '^(complete|partial): 4 of 4 members ok'
+expect_output '^(complete|partial): 4 of 4 members ok'

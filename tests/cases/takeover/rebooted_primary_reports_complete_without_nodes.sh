@@ -4,7 +4,6 @@
 # reachable, so a result there, which `--connect ssh://head,spare` prefers, must have all three nodes or be partial.
 # user: root
 # packages: fuse3 openssh-client openssh-server procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/ssh_hosts.sh"
 trigger=1
@@ -29,4 +28,4 @@ boot_host head
 start_head_services
 sleep 15
 run_on_host spare tgfs read --connect ssh://head,spare nodes/@all:filter=count/system/version
-has_output '^partial' || check_known_issue expect_output '^complete: 3 of 3'
+has_output '^partial' || expect_output '^complete: 3 of 3'

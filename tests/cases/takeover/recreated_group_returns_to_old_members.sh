@@ -5,7 +5,6 @@
 # standby's journal. The script's `kill` for rank 0 ends ranks 4-7, with a `complete` report.
 # user: root
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/front_end_hosts.sh"
 trigger=1
@@ -29,4 +28,4 @@ wait_until has_counter standby standbys 1
 wait_until has_counter standby nodes_up 4
 run_command ./on_primary tgfs write groups/target/@all/ctl kill
 run_command ./on_primary tgfs read jobs/sim/@3-7:filter=count/status
-check_known_issue expect_output '^complete: 5 of 5 members ok'
+expect_output '^complete: 5 of 5 members ok'

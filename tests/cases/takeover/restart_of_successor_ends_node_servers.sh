@@ -3,7 +3,6 @@
 # second is restarted with its own command line, as by `systemctl restart`, which takes 0.3 s. The node server must stay
 # for its --orphan-timeout of 10 minutes, and the first front end must take over with the named group.
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 (umask 077; python3 -c 'import os; print(os.urandom(32).hex())' > key)
@@ -35,4 +34,4 @@ start_second &
 sleep 12
 cat node.log
 run_tgfs read groups/suspects/@all:filter=count/status
-check_known_issue expect_output '^complete'
+expect_output '^complete'

@@ -3,7 +3,6 @@
 # systemd's RuntimeDirectory or in a container. The standby is healthy and reachable, so the named group and the lease
 # must survive, as they do if the primary returns with its directory or not at all.
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 (umask 077; python3 -c 'import os; print(os.urandom(32).hex())' > key)
@@ -22,4 +21,4 @@ sleep 0.1
 start_primary
 sleep 8
 run_tgfs read groups/suspects/@all:filter=count/status
-check_known_issue expect_output '^complete'
+expect_output '^complete'

@@ -4,7 +4,6 @@
 # of the new primary.
 # user: root
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/front_end_hosts.sh"
 trigger=1
@@ -25,4 +24,4 @@ connect_host standby
 wait_until has_counter standby standbys 1
 wait_until has_counter standby nodes_up 4
 run_command ./on_standby tgfs read groups/hang/@all:filter=count/status
-check_known_issue expect_output '^complete: 4 of 4 members ok'
+expect_output '^complete: 4 of 4 members ok'

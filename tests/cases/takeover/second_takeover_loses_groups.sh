@@ -4,7 +4,6 @@
 # again. Its exit has erased the handles from its journal, so all named groups and open files are lost.
 # user: root
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/front_end_hosts.sh"
 trigger=1
@@ -27,4 +26,4 @@ wait_until has_counter primary takeovers 2
 wait_until has_counter primary nodes_up 4
 grep -h 'is lost' primary/logs/* || true
 run_command ./on_primary tgfs read groups/hang/@all:filter=count/status
-check_known_issue expect_output '^complete: 4 of 4 members ok'
+expect_output '^complete: 4 of 4 members ok'

@@ -3,7 +3,6 @@
 # clients then wait for TCP's retransmission timer, for over 4 s.
 # user: root
 # packages: nftables procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/front_end_hosts.sh"
 trigger=1
@@ -21,4 +20,4 @@ if ((trigger)); then
 fi
 start_time=$(get_time_ms)
 wait_until ./on_standby tgfs read jobs/sim/@all:timeout=200ms:filter=count/status
-check_known_issue expect_at_most 'ms from the end of the partition to the first result' 3500 $(($(get_time_ms) - start_time))
+expect_at_most 'ms from the end of the partition to the first result' 3500 $(($(get_time_ms) - start_time))

@@ -3,7 +3,6 @@
 # the standby's clients get no result for over 8 s.
 # user: root
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/front_end_hosts.sh"
 trigger=1
@@ -21,4 +20,4 @@ sleep 1
 disconnect_host primary
 start_time=$(get_time_ms)
 wait_until ./on_standby tgfs read jobs/sim/@all:timeout=500ms:filter=count/status
-check_known_issue expect_at_most 'ms from the loss of the host to a complete result' 6000 $(($(get_time_ms) - start_time))
+expect_at_most 'ms from the loss of the host to a complete result' 6000 $(($(get_time_ms) - start_time))

@@ -1,9 +1,39 @@
 #include "front_end_pair.h"
 
-namespace tgfs::simulation {
+#include "protocol/standby/roster_records.h"
 
-FrontEndPair::FrontEndPair(Scheduler& scheduler, Cluster& cluster)
+namespace tgfs::simulation {
+namespace {
+
+// A front end with its named groups.
+class FrontEndProcess final : public StateMachine {
+ public:
+  FrontEndProcess(std::unique_ptr<FrontEnd> front_end, std::shared_ptr<StateJournal> journal)
+      : front_end_(std::move(front_end)),
+        file_system_(front_end_->get_group_service(),
+                     front_end_->get_replicator().attach_journal(std::move(journal))) {}
+  ~FrontEndProcess() override { front_end_->get_replicator().detach_journal(); }
+
+  FileSystem& get_file_system() { return file_system_; }
+  void handle_message(LinkId link, std::string_view message) override {
+    front_end_->handle_message(link, message);
+  }
+  void handle_link_closed(LinkId link, const Error& error) override {
+    front_end_->handle_link_closed(link, error);
+  }
+  void advance_time() override { front_end_->advance_time(); }
+
+ private:
+  std::unique_ptr<FrontEnd> front_end_;
+  FileSystem file_system_;
+};
+
+}  // namespace
+
+FrontEndPair::FrontEndPair(Scheduler& scheduler, Cluster& cluster, bool shares_machines)
     : scheduler_(scheduler), cluster_(cluster) {
+  for (size_t side = 0; shares_machines && side < sides_.size(); ++side)
+    sides_[side].address = fmt::format("machine{}:0", side);
   start_incumbent(0);
   start_incumbent(1);
 }
@@ -18,6 +48,12 @@ Incumbent* FrontEndPair::find_protected_primary() {
   return nullptr;
 }
 
+bool FrontEndPair::has_only_new_standbys() const {
+  return std::ranges::all_of(sides_, [](const Side& side) {
+    return side.is_standby && !side.successor && !load_replica_state(*side.journal).has_history();
+  });
+}
+
 void FrontEndPair::crash_process(size_t side) {
   Incumbent& incumbent = get_incumbent(side);
   if (!incumbent.process.is_alive() || std::exchange(incumbent.has_exited, true)) return;
@@ -25,7 +61,7 @@ void FrontEndPair::crash_process(size_t side) {
   scheduler_.schedule_after(100ms, [this, side] { start_incumbent(side); });
 }
 
-void FrontEndPair::reboot_host(size_t side, Duration duration) {
+void FrontEndPair::reboot_host(size_t side, Duration duration, DirectoryState directory) {
   Incumbent& incumbent = get_incumbent(side);
   if (!incumbent.process.is_alive() || std::exchange(incumbent.has_exited, true)) return;
   incumbent.process.crash(/*should_notify_peers=*/false);
@@ -34,9 +70,18 @@ void FrontEndPair::reboot_host(size_t side, Duration duration) {
   Side& state = sides_.at(side);
   state.journal = std::make_shared<MemoryJournal>();
   state.successor.reset();
-  state.has_rebooted = true;
-  state.is_standby = state.roster.empty();
+  if (directory != DirectoryState::kCurrent) {
+    const auto [roster, epoch] =
+        directory == DirectoryState::kOld ? state.old_directory : Cluster::SessionDirectory{};
+    state.roster = roster;
+    state.epoch = epoch;
+  }
+  state.is_standby = state.roster.empty() && (side != 0 || directory != DirectoryState::kEmpty);
   scheduler_.schedule_after(duration, [this, side] { start_incumbent(side); });
+}
+
+void FrontEndPair::copy_directories() {
+  for (Side& side : sides_) side.old_directory = {side.roster, side.epoch};
 }
 
 void FrontEndPair::start_incumbent(size_t side) {
@@ -46,6 +91,7 @@ void FrontEndPair::start_incumbent(size_t side) {
   state.incumbent = &incumbent;
   scheduler_.print_trace("host {} starts a {}", get_host(side), state.is_standby ? "standby" : "front end");
   cluster_.get_network().register_listener(state.address, incumbent.process);
+  if (side == 0) cluster_.get_network().register_listener("front-end:1", incumbent.process);
   DaemonConfig config{.identity = {.name = "front_end",
                                    .role = Role::kFrontEnd,
                                    .address = state.address,
@@ -58,49 +104,49 @@ void FrontEndPair::start_incumbent(size_t side) {
   });
   incumbent.process.start(state.is_standby ? create_standby(state, std::move(config))
                                            : create_primary(state, std::move(config)));
-  state.has_rebooted = false;
 }
 
 std::unique_ptr<StateMachine> FrontEndPair::create_primary(Side& side, DaemonConfig config) {
   const Duration clock_offset = &side == sides_.data() ? 30min : 0min;
+  const std::string journal_roster = load_journal_roster(*side.journal);
+  if (scheduler_.get_time() >= side.full_disk_end) ++side.epoch;
   FrontEndConfig front_end_config{
-      .epoch = ++side.epoch,
+      .epoch = std::max(side.epoch, load_replica_state(*side.journal).promised_epoch + 1),
       .start_time_us = static_cast<uint64_t>((scheduler_.get_time().time_since_epoch() + clock_offset) / 1us),
       .fan_out = cluster_.get_options().fan_out,
       .has_fixed_port = true,
-      .saved_roster = side.roster,
-      .save_roster =
-          [&side](const RosterUpdate& update) {
-            if (update.is_snapshot) side.roster.clear();
-            side.roster += update.bytes;
-            side.roster.replace(kRosterFormatHeader.size(), update.seal.size(), update.seal);
-            return Status();
-          },
+      .saved_roster = journal_roster.empty() ? side.roster : journal_roster,
+      .save_roster = [this, &side](const RosterUpdate& update) -> Status {
+        if (scheduler_.get_time() < side.full_disk_end) return make_error(ENOSPC, "no space left on device");
+        if (update.is_snapshot) side.roster.clear();
+        side.roster += update.bytes;
+        side.roster.replace(kRosterFormatHeader.size(), update.seal.size(), update.seal);
+        return Status();
+      },
       .on_successor =
           [&side](const ContactReport& report) {
             side.successor = report;
             side.is_standby = true;
-          },
-      .has_lost_journal = side.has_rebooted};
+          }};
   Incumbent& incumbent = *side.incumbent;
   auto front_end =
       create_front_end(incumbent.process, std::move(config), std::move(front_end_config)).value();
-  front_end->get_group_service().resume_lineage(front_end->get_replicator().attach_journal(side.journal));
   incumbent.front_end = front_end.get();
   incumbent.term = front_end->get_term();
-  return front_end;
+  auto process = std::make_unique<FrontEndProcess>(std::move(front_end), side.journal);
+  incumbent.file_system = &process->get_file_system();
+  return process;
 }
 
 std::unique_ptr<StateMachine> FrontEndPair::create_standby(Side& side, DaemonConfig config) {
-  return std::make_unique<Standby>(side.incumbent->process, std::move(config),
-                                   StandbyConfig{.journal = side.journal,
-                                                 .successor = side.successor,
-                                                 .saved_roster = side.successor ? side.roster : "",
-                                                 .on_takeover = [&side](Takeover takeover) {
-                                                   side.roster = std::move(takeover.roster);
-                                                   side.epoch = takeover.epoch;
-                                                   side.is_standby = false;
-                                                 }});
+  auto standby =
+      std::make_unique<Standby>(side.incumbent->process, std::move(config),
+                                StandbyConfig{.journal = side.journal,
+                                              .successor = side.successor,
+                                              .saved_roster = side.successor ? side.roster : "",
+                                              .on_takeover = [&side] { side.is_standby = false; }});
+  side.incumbent->standby = standby.get();
+  return standby;
 }
 
 }  // namespace tgfs::simulation

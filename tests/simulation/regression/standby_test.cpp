@@ -60,7 +60,8 @@ class StandbyRun {
     return {.model = {.node_count = node_count, .rank_count = 2 * node_count},
             .relay_count = scheduler.draw_below(node_count / 2),
             .fan_out = scheduler.draw_one({3U, 4U, 32U}),
-            .max_latency = scheduler.draw_one<Duration>({100us, 2ms, 20ms})};
+            .max_latency = scheduler.draw_one<Duration>({100us, 2ms, 20ms}),
+            .machine_count = node_count};
   }
 };
 

@@ -98,6 +98,19 @@ class FakeGroupService final : public GroupService {
 
 class FileSystemTest : public testing::Test {
  protected:
+  Status make_directory(const std::string& path) {
+    return change_directory(&FileSystem::make_directory, path);
+  }
+  Status remove_directory(const std::string& path) {
+    return change_directory(&FileSystem::remove_directory, path);
+  }
+  Status change_directory(void (FileSystem::*change)(std::string_view, Callback<void>),
+                          const std::string& path) {
+    Status result = make_error(EINPROGRESS, "the call has not returned");
+    ((*file_system_).*change)(path, [&result](const Status& status) { result = status; });
+    return result;
+  }
+
   // Returns null on failure.
   OpenFilePointer open_file(std::string_view path, int flags = O_RDONLY) {
     OpenFilePointer file;
@@ -153,11 +166,11 @@ TEST_F(FileSystemTest, OldResultsAreDroppedBeforeTheyExhaustTheBudget) {
 }
 
 TEST_F(FileSystemTest, RemovalDuringSelectionReleasesTheGroup) {
-  ASSERT_TRUE(file_system_->make_directory("groups/a"));
+  ASSERT_TRUE(make_directory("groups/a"));
   service_.should_defer = true;
   open_file("groups/a/select", O_WRONLY)->write(0, "jobs/sim/@all\n", [](const Status&) {});
   EXPECT_EQ(write_file(open_file("groups/a/select", O_WRONLY), "jobs/sim/@1\n"), EEXIST);
-  ASSERT_TRUE(file_system_->remove_directory("groups/a"));
+  ASSERT_TRUE(remove_directory("groups/a"));
   std::exchange(service_.deferred_completion, {})();
   EXPECT_THAT(service_.open_handles, IsEmpty());
 }
@@ -173,14 +186,14 @@ TEST_F(FileSystemTest, PendingReadDoesNotCallTheServiceAfterDestruction) {
 
 TEST_F(FileSystemTest, NamedGroupsThatExhaustTheBudgetCanBeRemoved) {
   size_t count = 0;
-  while (count < kBudgetBytes && file_system_->make_directory(fmt::format("groups/{}", count))) ++count;
-  EXPECT_EQ(file_system_->make_directory("groups/extra").error().code, ENOMEM);
-  while (count > 0) ASSERT_TRUE(file_system_->remove_directory(fmt::format("groups/{}", --count)));
+  while (count < kBudgetBytes && make_directory(fmt::format("groups/{}", count))) ++count;
+  EXPECT_EQ(make_directory("groups/extra").error().code, ENOMEM);
+  while (count > 0) ASSERT_TRUE(remove_directory(fmt::format("groups/{}", --count)));
   EXPECT_EQ(service_.budget->get_used_bytes(), 0);
 }
 
 TEST_F(FileSystemTest, UnfinishedSelectionsShareTheBudget) {
-  ASSERT_TRUE(file_system_->make_directory("groups/a"));
+  ASSERT_TRUE(make_directory("groups/a"));
   const std::string part(kBudgetBytes / 3, '1');
   OpenFilePointer first = open_file("groups/a/select", O_WRONLY);
   EXPECT_EQ(write_file(first, part), 0);
