@@ -237,10 +237,12 @@ bool Process::is_tgfs_daemon() const { return is_tgfs_daemon(trim_text(read_file
 bool Process::is_tgfs_daemon(std::string_view command) const {
   if (pid_ == getpid() || command == kDaemonCommand || is_helper_command(command)) return true;
   if (!command.starts_with("tgfs")) return false;
-  // These subcommands are the parents of daemons.
+  // These subcommands are the parents of daemons, or carry the calls of clients.
+  constexpr std::array<std::string_view, 8> kSubcommands{"agent", "anchor", "forward", "gateway",
+                                                         "login", "reap",   "share",   "tunnel"};
   const std::string command_line = read_file("cmdline").value_or("");
   const auto arguments = split_fields(command_line, '\0');
-  return arguments.size() > 1 && (arguments[1] == "agent" || arguments[1] == "reap");
+  return arguments.size() > 1 && std::ranges::count(kSubcommands, arguments[1]) > 0;
 }
 
 Result<Bytes> retry_after_exec(const Process& process, absl::FunctionRef<Result<Bytes>()> read) {

@@ -169,7 +169,17 @@ class RankIdentifier {
     if (candidate.task->is_adopted() && !is_pinned(candidate) && resembles_worker(find_outermost(candidate)))
       return true;
     return process.access == Access::kReadable && process.library == CommunicationLibrary::kNone &&
-           is_wrapper_remainder(candidate);
+           (is_wrapper_remainder(candidate) || has_launched_ranks(*candidate.task));
+  }
+
+  // Whether `task` is older than a rank of another job size. A container has given it the variables of its
+  // launcher.
+  bool has_launched_ranks(const Task& task) const {
+    return std::ranges::any_of(previous_.memory, [&](const auto& entry) {
+      const RankMemory& memory = entry.second;
+      return memory.job_size != task.claim.job_size && memory.has_library &&
+             task.root->get_key() < memory.root_key;
+    });
   }
 
   // A candidate below another is an orphan only if that one is. Ancestors precede their descendants.
@@ -208,7 +218,8 @@ class RankIdentifier {
     if (memory != nullptr && memory->root_key == root.get_key() && memory->signature != process.signature &&
         !is_pinned(candidate) && !is_alive(memory->process_key)) {
       const bool is_newer = process.get_key() > memory->process_key;
-      if (process.kind == ProgramKind::kWrapper || (!is_program && !is_newer)) return true;
+      if (memory->has_library || process.kind == ProgramKind::kWrapper || (!is_program && !is_newer))
+        return true;
       // A script may run utilities before its program.
       if ((!is_program || memory->kind == ProgramKind::kOther) &&
           has_peer(candidate,
@@ -262,7 +273,12 @@ class RankIdentifier {
     }
     const auto& [task, process] = candidates.front();
     job_.rank_pids[rank] = process->pid;
-    job_.memory[rank] = {process->get_key(), task->root->get_key(), process->signature, process->kind};
+    job_.memory[rank] = {process->get_key(),
+                         task->root->get_key(),
+                         process->signature,
+                         process->kind,
+                         process->library != CommunicationLibrary::kNone,
+                         task->claim.job_size};
   }
 
   // The parent of a task's root may have the same variables, if they could not be read.

@@ -12,6 +12,8 @@ struct RankMemory {
   uint64_t root_key = 0;  // Of its task.
   uint64_t signature = 0;
   ProgramKind kind = ProgramKind::kOther;
+  bool has_library = false;  // See CommunicationLibrary.
+  uint32_t job_size = 0;
 };
 
 struct Job {
