@@ -343,7 +343,12 @@ Result<std::vector<std::string>> ProcessController::end_stops(StopPolicy policy)
   const StopHolder identity = identity_;
   reserved_descriptors_ = {};
   lock.unlock();
-  auto paths = end_session_stops(identity, policy);
+  // Another thread can take the reserved descriptors for a moment.
+  Result<std::vector<std::string>> paths;
+  wait_until(kRowLockTimeout, [&] {
+    paths = end_session_stops(identity, policy);
+    return paths || paths.error().code != EMFILE;
+  });
   lock.lock();
   watchdog_.end_child();
   return paths;

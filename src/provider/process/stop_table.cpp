@@ -78,33 +78,36 @@ FileDescriptor open_private_file(const std::string& path, int flags) {
   return is_private ? std::move(file) : FileDescriptor();
 }
 
-// The file is overwritten in place with one call, which needs no space on a full file system unless the row
-// grows by a block. It starts with the size of the row.
+// A row has a copy in each of kDirectories, because either can be private to a service, cleaned, full or
+// read-only. The one with the highest version counts. A copy is overwritten in place with one call, which
+// needs no space on a full file system unless the row grows by a block. Its first line is the row's size and
+// version.
 class RowFile {
  public:
   static Result<RowFile> load(uint64_t key) {
     const auto prefix = get_name_prefix();
     if (!prefix) return forward_error(prefix);
     RowFile file;
-    file.name_ = fmt::format("{}{}", *prefix, key);
     for (const char* directory : kDirectories) {
-      const std::string path = fmt::format("{}/{}", directory, file.name_);
-      FileDescriptor descriptor = open_private_file(path, O_RDWR);
-      if (!descriptor && errno == EROFS) descriptor = open_private_file(path, O_RDONLY);
+      Copy& copy = file.copies_.emplace_back(Copy{fmt::format("{}/{}{}", directory, *prefix, key)});
+      const FileDescriptor descriptor = open_private_file(copy.path, O_RDONLY);
       if (!descriptor && (errno == EMFILE || errno == ENFILE || errno == ENOMEM))
-        return make_system_error(path);
+        return make_system_error(copy.path);
       if (!descriptor) continue;
-      file.path_ = path;
+      copy.exists = true;
       std::array<char, 4096> buffer;
       std::string bytes;
       for (ssize_t size = buffer.size(); std::cmp_equal(size, buffer.size());) {
         size = ::read(descriptor.get(), buffer.data(), buffer.size());
         bytes.append(buffer.data(), std::max<ssize_t>(size, 0));
       }
-      file.descriptor_ = std::move(descriptor);
-      if (const size_t start = bytes.find('\n'); start != std::string::npos)
-        file.bytes_ = bytes.substr(start + 1, parse_leading_number(bytes));
-      break;
+      const size_t start = bytes.find('\n');
+      if (start == std::string::npos) continue;
+      const std::string_view line(bytes.data(), start);
+      copy.version = parse_leading_number(line.substr(line.find(' ') + 1));
+      if (copy.version <= file.version_) continue;
+      file.version_ = copy.version;
+      file.bytes_ = bytes.substr(start + 1, parse_leading_number(bytes));
     }
     return file;
   }
@@ -114,38 +117,49 @@ class RowFile {
 
   Status save_row(const StoredRow& row) {
     if (row.holders.empty()) {
-      if (!path_.empty()) unlink(path_.c_str());
+      for (const Copy& copy : copies_) {
+        if (copy.exists) unlink(copy.path.c_str());
+      }
       return {};
     }
     const std::string bytes = encode_value(row);
-    if (bytes == bytes_) return {};
-    if (!path_.empty()) return write_file(path_, descriptor_, bytes);
-    Status status;
-    for (const char* directory : kDirectories) {
-      const std::string path = fmt::format("{}/{}", directory, name_);
-      const FileDescriptor file = open_private_file(path, O_WRONLY | O_CREAT | O_EXCL);
-      status = write_file(path, file, bytes);
-      if (!status && file) unlink(path.c_str());
-      if (status || status.error().code == EMFILE) break;
+    // The time exceeds the version of a copy that this process does not see.
+    const uint64_t time = std::chrono::system_clock::now().time_since_epoch().count();
+    const uint64_t version = bytes == bytes_ ? version_ : std::max(version_ + 1, time);
+    const std::string text = fmt::format("{} {}\n{}", bytes.size(), version, bytes);
+    Status first_status;
+    bool is_saved = false;
+    for (const Copy& copy : copies_) {
+      const Status status = copy.version == version ? Status() : write_copy(copy, text);
+      is_saved |= status.has_value();
+      if (first_status) first_status = status;
     }
-    return status;
+    return is_saved ? Status() : first_status;
   }
 
  private:
-  static Status write_file(const std::string& path, const FileDescriptor& file, const std::string& bytes) {
-    const std::string text = fmt::format("{}\n{}", bytes.size(), bytes);
+  struct Copy {
+    std::string path;
+    bool exists = false;
+    uint64_t version = 0;
+  };
+
+  static Status write_copy(const Copy& copy, const std::string& text) {
+    const FileDescriptor file =
+        open_private_file(copy.path, copy.exists ? O_WRONLY : O_WRONLY | O_CREAT | O_EXCL);
     const auto size = static_cast<ssize_t>(text.size());
     // A short write would damage the previous row.
     constexpr ssize_t kMinBlockSize = 1024;
     if (file && size > kMinBlockSize) errno = posix_fallocate(file.get(), 0, size);
     if (file && (size <= kMinBlockSize || errno == 0) && pwrite(file.get(), text.data(), size, 0) == size)
       return {};
-    return make_system_error("cannot record the stop in " + path);
+    Status status = make_system_error("cannot record the stop in " + copy.path);
+    if (file && !copy.exists) unlink(copy.path.c_str());
+    return status;
   }
 
-  std::string name_;
-  std::string path_;  // Empty if there is no file.
-  FileDescriptor descriptor_;
+  std::vector<Copy> copies_;
+  uint64_t version_ = 0;
   std::string bytes_;
 };
 

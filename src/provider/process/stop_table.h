@@ -1,7 +1,7 @@
 // The table of stop holders that the sessions of one user share on a host. It outlives every daemon.
 //
-// Each stopped process has a file, /tmp/tgfs-stopped-UID-HASH-KEY, or the same in /dev/shm if /tmp is
-// read-only or full. A file that another user could have written is neither read nor changed.
+// Each stopped process has a file, /tmp/tgfs-stopped-UID-HASH-KEY, and a copy in /dev/shm. One of them
+// suffices. A file that another user could have written is neither read nor changed.
 #pragma once
 
 #include "provider/process/stop_transition.h"

@@ -9,6 +9,6 @@ node_server_pid=$(get_daemon_pid login)
 run_tgfs write jobs/job/0/ctl stop_for 3s
 expect_status 0
 sleep 0.3
-if ((trigger)); then rm /tmp/tgfs-stopped-*; fi
+if ((trigger)); then rm {/tmp,/dev/shm}/tgfs-stopped-*; fi
 kill -KILL "$node_server_pid"
 poll_until 8 has_states S "${rank_pids[0]}" || fail_case 'the rank is still stopped 5 s after the expiry of its lease'

@@ -3,7 +3,7 @@
 # With trigger=0 the files stay.
 . "$CASE_COMMON"
 trigger=1
-remove_table() { if ((trigger)); then rm /tmp/tgfs-stopped-*; fi; }
+remove_table() { if ((trigger)); then rm {/tmp,/dev/shm}/tgfs-stopped-*; fi; }
 start_job 2 sleep 600
 start_session
 run_tgfs write jobs/job/0/ctl stop

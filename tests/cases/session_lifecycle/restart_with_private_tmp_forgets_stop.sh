@@ -3,7 +3,6 @@
 # while its rank is stopped. The stop "passes to the node server's successor or to `tgfs down`" (daemon.md), so `down`
 # must resume the rank, or name it with status 3. Release 0.4.0 leaves it running.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 cp -r "$(dirname "$(command -v tgfs)")" /dev/shm/bin
@@ -22,4 +21,4 @@ wait_until is_daemon_absent login
 start_node_service
 run_tgfs down
 has_states S "${rank_pids[0]}" || ((exit_status == 3)) ||
-  check_known_issue fail_case "the rank is still stopped after down exited with status $exit_status and the output '$output'"
+  fail_case "the rank is still stopped after down exited with status $exit_status and the output '$output'"

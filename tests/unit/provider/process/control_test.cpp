@@ -80,11 +80,13 @@ TEST_F(ControlTest, IgnoresRowThatAnotherUserCouldHaveWritten) {
   ASSERT_EQ(write_path(target.get_path("ctl"), "stop"), "ok");
   const uint64_t key = Process::open(target.get_pid()).value()->get_key();
   glob_t matches{};
-  ASSERT_EQ(glob(fmt::format("/tmp/tgfs-stopped-*-{}", key).c_str(), 0, nullptr, &matches), 0);
-  const std::string path = matches.gl_pathv[0];
+  ASSERT_EQ(
+      glob(fmt::format("{{/tmp,/dev/shm}}/tgfs-stopped-*-{}", key).c_str(), GLOB_BRACE, nullptr, &matches),
+      0);
+  const std::vector<std::string> paths(matches.gl_pathv, matches.gl_pathv + matches.gl_pathc);
   globfree(&matches);
   for (const mode_t mode : {0622, 0600}) {
-    ASSERT_EQ(chmod(path.c_str(), mode), 0);
+    for (const std::string& path : paths) ASSERT_EQ(chmod(path.c_str(), mode), 0);
     EXPECT_TRUE(provider_->end_stops(StopPolicy::kResumeProven));
     EXPECT_EQ(target.get_state() == 'T', mode != 0600);
   }
