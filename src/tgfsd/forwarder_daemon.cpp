@@ -58,8 +58,10 @@ Status run_forwarder(const DaemonOptions& options, Startup& startup, const Super
   if (!lock) return forward_error(lock);
   Result<Tunnel> tunnel = start_tunnel(*session);
   if (!tunnel) return forward_error(tunnel);
-  // As each front end does, so that a saved shutdown is outdated.
-  if (const Result<uint64_t> epoch = session->increment_epoch(); !epoch) return forward_error(epoch);
+  // As each front end does, so that a saved shutdown is outdated. A successor also starts on a full disk.
+  const bool is_successor = supervision != nullptr && !supervision->restart_cause.empty();
+  if (const Result<uint64_t> epoch = session->increment_epoch(); !epoch && !is_successor)
+    return forward_error(epoch);
   const Result<FileDescriptor> signals = open_signal_descriptor();
   if (!signals) return forward_error(signals);
   const auto own_listener =

@@ -6,7 +6,6 @@
 #include <csignal>
 #include <cstring>
 #include <filesystem>
-#include <thread>
 
 #include "base/common/child_process.h"
 #include "provider/process/stop_table.h"
@@ -21,9 +20,10 @@
 namespace tgfs {
 namespace {
 
-constexpr int kMaxFailedStartCount = 6;  // In succession.
-constexpr int kStaleExitStatus = 3;      // The session directory lacks what a successor needs.
+constexpr int kStaleExitStatus = 3;  // The session directory lacks what a successor needs.
 constexpr Duration kMinStartInterval = std::chrono::milliseconds(100);
+// Each failed start doubles the interval, and each hung start the time limit, at most this often.
+constexpr int kMaxDoublingCount = 4;
 
 ProcessActivity observe_process(pid_t pid, const FrontEndActivity& activity) {
   clockid_t clock{};
@@ -60,13 +60,18 @@ class FrontEndSupervisor {
       // The first one has printed its error for the caller.
       if (phase == FrontEndPhase::kStarting && supervision_.restart_cause.empty())
         return exit_status ? make_error(ECHILD, "") : Status(forward_error(exit_status));
-      failed_start_count = phase == FrontEndPhase::kStarting ? failed_start_count + 1 : 0;
+      failed_start_count =
+          phase == FrontEndPhase::kStarting ? std::min(failed_start_count + 1, kMaxDoublingCount) : 0;
       const bool is_stale =
           exit_status && WIFEXITED(*exit_status) && WEXITSTATUS(*exit_status) == kStaleExitStatus;
-      if (failed_start_count == kMaxFailedStartCount || is_stale || session_.is_deleted())
+      // Invariant: the journal ends only with a session directory that no successor can use.
+      if (is_stale || session_.is_deleted())
         return make_error(ECHILD, "cannot replace the front end; continue the session with `tgfs up`");
       std::ignore = session_.save_state(SavedState::kReplacement, supervision_.restart_cause);
-      std::this_thread::sleep_until(start_time + kMinStartInterval * (1 << failed_start_count));
+      for (const TimePoint next_start_time = start_time + kMinStartInterval * (1 << failed_start_count);
+           !is_stopping_ && Clock::now() < next_start_time;)
+        wait_for_event(next_start_time - Clock::now());
+      if (is_stopping_) return {};
     }
   }
 
@@ -89,6 +94,7 @@ class FrontEndSupervisor {
     const Result<pid_t> pid = fork_child({.parent_death_signal = SIGKILL});
     if (pid && *pid == 0) {
       signals_.reset();
+      mount_.close_device();
       const Status status = run_child();
       if (!status) print_error(status.error().message);
       const int failure_status = !status && status.error().code == ESTALE ? kStaleExitStatus : EXIT_FAILURE;
@@ -107,6 +113,7 @@ class FrontEndSupervisor {
     const Result<SessionDirectory> session = SessionDirectory::open(session_.get_path());
     if (!session || session->find_supervisor_pid() != getppid())
       return make_error(ESTALE, "the session directory {} was moved or replaced", session_.get_path());
+    options_.mount_point.clear();  // A check of it would wait for a paused mount.
     if (options_.is_forwarder) return run_forwarder(options_, startup_, &supervision_);
     // A successor must not bring back the nodes that `tgfs remove` took off the roster.
     if (!supervision_.restart_cause.empty()) options_.expected_nodes.clear();
@@ -114,23 +121,43 @@ class FrontEndSupervisor {
     return run_front_end(options_, startup_, &supervision_);
   }
 
+  // Returns true after `timeout` without a signal.
+  bool wait_for_event(Duration timeout) {
+    pollfd request{signals_.get(), POLLIN};
+    const auto timeout_ms =
+        std::chrono::ceil<std::chrono::milliseconds>(std::max(timeout, Duration())).count();
+    const bool has_timed_out = poll(&request, 1, static_cast<int>(timeout_ms)) == 0;
+    if (const int number = read_signal(signals_); number != 0 && number != SIGCHLD) is_stopping_ = true;
+    if (mount_.has_crashed()) restart_mount();
+    return has_timed_out;
+  }
+
+  // A start has no heartbeat, and may wait for a slow disk. The first start has a caller that limits it.
+  bool should_sample(int interval_count) const {
+    return supervision_.activity.phase != FrontEndPhase::kStarting ||
+           (!supervision_.restart_cause.empty() && interval_count % (2 << hung_start_count_) == 0);
+  }
+
   int wait_for_exit(pid_t pid) {
     HangDetector detector;
     bool has_hung = false;
     int status = 0;
-    while (waitpid(pid, &status, WNOHANG) != pid) {
-      pollfd request{signals_.get(), POLLIN};
-      const bool has_timed_out = poll(&request, 1, kHeartbeatInterval / std::chrono::milliseconds(1)) == 0;
-      if (const int number = read_signal(signals_); number != 0 && number != SIGCHLD) {
-        is_stopping_ = true;
+    for (int interval_count = 0; waitpid(pid, &status, WNOHANG) != pid;) {
+      const bool has_timed_out = wait_for_event(kHeartbeatInterval);
+      if (is_stopping_ && !has_timed_out) {
         for (const int forwarded_number : {SIGTERM, SIGCONT}) kill(pid, forwarded_number);
       }
-      if (mount_.has_crashed()) restart_mount();
-      if (has_timed_out && supervision_.activity.phase != FrontEndPhase::kStarting &&
+      if (has_timed_out && should_sample(++interval_count) &&
           detector.add_sample(observe_process(pid, supervision_.activity)))
         has_hung = kill(pid, SIGKILL) == 0;
     }
-    if (supervision_.activity.phase == FrontEndPhase::kStarting) return status;
+    if (supervision_.activity.phase == FrontEndPhase::kStarting) {
+      if (has_hung)
+        write_log("supervisor", fmt::format("killed the front end with PID {}, whose start hung", pid));
+      hung_start_count_ = std::min(hung_start_count_ + (has_hung ? 1 : 0), kMaxDoublingCount);
+      return status;
+    }
+    hung_start_count_ = 0;
     supervision_.restart_cause =
         fmt::format("the front end with PID {} {}", pid,
                     has_hung              ? "hung, and was killed"
@@ -140,8 +167,8 @@ class FrontEndSupervisor {
   }
 
   void restart_mount() {
-    if (is_stopping_ || supervision_.activity.phase == FrontEndPhase::kExiting) return;
-    const Status status = mount_.start(options_, session_);
+    if (is_stopping_ || supervision_.activity.phase == FrontEndPhase::kExiting) return mount_.close_device();
+    const Status status = mount_.restart();
     write_log("supervisor",
               status ? "replaced the mount's process, which has crashed" : status.error().message);
   }
@@ -153,6 +180,7 @@ class FrontEndSupervisor {
   Supervision supervision_;
   MountProcess mount_;
   bool is_stopping_ = false;
+  int hung_start_count_ = 0;  // In succession.
 };
 
 }  // namespace

@@ -1,10 +1,12 @@
 #include "tgfsd/mount_daemon.h"
 
 #include <malloc.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <filesystem>
+#include <thread>
 
 #include "base/common/child_process.h"
 #include "base/common/lines.h"
@@ -12,14 +14,19 @@
 #include "runtime/session/dead_mount.h"
 #include "runtime/session/mount_table.h"
 #include "runtime/session_connector/session_connector.h"
+#include "vfs/fuse/device_store.h"
 #include "vfs/fuse/fuse_mount.h"
 
 namespace tgfs {
 namespace {
 
 constexpr uint64_t kDefaultBudgetMib = 176;
+// The link leads to this program also after a new installation has replaced its file.
+constexpr const char* kOwnExecutable = "/proc/self/exe";
 constexpr size_t kMaxSmallNodeCount = 64;
 constexpr Duration kExitTimeout = std::chrono::seconds(5);
+constexpr int kMaxRestartAttemptCount = 6;
+constexpr Duration kRestartRetryInterval = std::chrono::milliseconds(50);
 constexpr std::string_view kErrorPrefix = "tgfsd: ";
 
 // Returns the output of `pipe` up to its end or the readiness line.
@@ -38,10 +45,14 @@ Status wait_until_ready(const FileDescriptor& pipe) {
 }  // namespace
 
 Status run_mount(const DaemonOptions& options, Startup& startup) {
+  prctl(PR_SET_NAME, "tgfsd");  // A start through /proc/self/exe gives the name `exe`.
   // A remote session has none.
   const Result<SessionDirectory> session = SessionDirectory::open(options.session_directory);
   if (!session && session.error().code != EREMOTE) return forward_error(session);
-  if (Status status = session ? check_mount_point(options.mount_point, session->get_path()) : Status();
+  // A supervisor has checked the mount point, which its successor must not access before it serves it.
+  if (Status status = session && !options.has_device_store
+                          ? check_mount_point(options.mount_point, session->get_path())
+                          : Status();
       !status)
     return status;
   use_adjacent_tunnel_program();
@@ -68,7 +79,8 @@ Status run_mount(const DaemonOptions& options, Startup& startup) {
                                        {.mount_point = options.mount_point,
                                         .has_small_results = options.is_local_session,
                                         .ends_with_session = startup.is_detached(),
-                                        .is_remote = !session || has_remote_front_end(session->get_path())});
+                                        .is_remote = !session || has_remote_front_end(session->get_path()),
+                                        .device_store = options.has_device_store ? STDIN_FILENO : -1});
   if (!mount) return forward_error(mount);
   if (!options.log_file.empty() || session)
     std::ignore =
@@ -87,20 +99,32 @@ Status MountProcess::start(const DaemonOptions& options, const SessionDirectory&
   if (!status || path.empty()) return status;
 
   const size_t node_count = options.expected_nodes.size();
-  std::vector<std::string> arguments = format_daemon_arguments(
+  if (options.should_restart) {
+    Result<FileDescriptor> store = fuse::create_device_store();
+    if (!store) return forward_error(store);
+    device_store_ = std::move(*store);
+  }
+  arguments_ = format_daemon_arguments(
       {.mode = DaemonMode::kMount,
        .is_local_session = options.is_local_session || (node_count > 0 && node_count <= kMaxSmallNodeCount),
        .session_directory = session.get_path(),
        .memory_budget_mib = options.memory_budget_mib,
+       .has_device_store = options.should_restart,
        .mount_point = path});
   std::error_code error;
-  arguments.insert(arguments.begin(), std::filesystem::read_symlink("/proc/self/exe", error));
+  arguments_.insert(arguments_.begin(), std::filesystem::read_symlink(kOwnExecutable, error));
+  return start_process();
+}
+
+Status MountProcess::start_process() {
   Result<DescriptorPair> pipe = create_pipe();
   if (!pipe) return forward_error(pipe);
   const FileDescriptor null_device(open("/dev/null", O_RDONLY | O_CLOEXEC));
   const Result<pid_t> pid =
-      start_program(arguments, {.child = {.parent_death_signal = SIGKILL},
-                                .streams = {null_device.get(), pipe->second.get(), pipe->second.get()}});
+      start_program(arguments_, {.child = {.parent_death_signal = SIGKILL},
+                                 .streams = {(device_store_ ? device_store_ : null_device).get(),
+                                             pipe->second.get(), pipe->second.get()},
+                                 .executable = kOwnExecutable});
   if (!pid) return forward_error(pid);
   pid_ = *pid;
   pipe->second.reset();
@@ -111,7 +135,21 @@ bool MountProcess::has_crashed() {
   int status = 0;
   if (pid_ == 0 || waitpid(pid_, &status, WNOHANG) != pid_) return false;
   pid_ = 0;
-  return WIFSIGNALED(status);
+  if (status == 0) close_device();
+  return status != 0;
+}
+
+Status MountProcess::restart() {
+  for (int attempt_count = 1;; ++attempt_count) {
+    Status status = start_process();
+    if (status) return status;
+    if (pid_ != 0) wait_for_child(std::exchange(pid_, 0));
+    if (attempt_count == kMaxRestartAttemptCount) {
+      close_device();
+      return status;
+    }
+    std::this_thread::sleep_for(kRestartRetryInterval);
+  }
 }
 
 MountProcess::~MountProcess() {

@@ -23,8 +23,17 @@ class MountProcess {
   Status start(const DaemonOptions& options, const SessionDirectory& session);
   // Returns true if the process has just been reaped after a crash.
   bool has_crashed();
+  // Follows a crash. With `options.should_restart`, the mount stays in place, and its callers wait meanwhile.
+  // After an error they get ENOTCONN.
+  Status restart();
+  // Also for a forked child, which must not keep the mount alive.
+  void close_device() { device_store_.reset(); }
 
  private:
+  Status start_process();
+
+  std::vector<std::string> arguments_;
+  FileDescriptor device_store_;
   pid_t pid_ = 0;
 };
 

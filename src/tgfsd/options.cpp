@@ -138,6 +138,7 @@ Status validate_role_options(const DaemonOptions& options) {
       {"--mount", !is_front_end && !is_mount && !options.mount_point.empty()},
       {"--restart", !is_front_end && options.should_restart},
       {"--forward", !is_front_end && options.is_forwarder},
+      {"--device-store", !is_mount && options.has_device_store},
       {"--standby-of", !is_front_end && !options.primary_address.empty()},
       {"--expected-nodes", !is_front_end && !options.expected_nodes.empty()},
       {"--export", !has_nodes && !options.exports.empty()},
@@ -180,6 +181,7 @@ std::vector<std::string> format_daemon_arguments(const DaemonOptions& options) {
   if (options.is_local_session) arguments.emplace_back("--local-session");
   if (options.should_restart) arguments.emplace_back("--restart");
   if (options.is_forwarder) arguments.emplace_back("--forward");
+  if (options.has_device_store) arguments.emplace_back("--device-store");
   const DaemonOptions defaults;
   visit_options([&](const char* flag, auto member, const char* /*value_name*/, const char* /*description*/) {
     if (options.*member != defaults.*member) append_option(arguments, flag, options.*member);
@@ -207,6 +209,9 @@ tl::expected<DaemonOptions, int> parse_daemon_arguments(int argument_count, cons
   parser.add_flag("--restart", options.should_restart,
                   "Front end: runs below a supervisor, which replaces it after a crash or a hang.");
   parser.add_flag("--forward", options.is_forwarder, "For `tgfs up --front-end-host`.")->group("");
+  parser
+      .add_flag("--device-store", options.has_device_store, "Standard input is a supervisor's device store.")
+      ->group("");
   visit_options([&](const char* flag, auto member, const char* value_name, const char* description) {
     add_option(parser, flag, options.*member)->type_name(value_name)->description(description);
   });

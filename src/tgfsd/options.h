@@ -56,6 +56,7 @@ struct DaemonOptions {
   // The front end.
   bool should_restart = false;              // --restart
   bool is_forwarder = false;                // --forward
+  bool has_device_store = false;            // --device-store
   std::vector<std::string> expected_nodes;  // --expected-nodes SET, repeatable. Here: one name an element.
   std::string primary_address;              // --standby-of HOST:PORT. Ready when it has the primary's state.
   std::string mount_point;                  // --mount

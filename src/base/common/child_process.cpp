@@ -44,7 +44,7 @@ std::vector<char*> build_environment_array(const std::string& added_variable) {
   sigset_t signals;
   sigemptyset(&signals);
   pthread_sigmask(SIG_SETMASK, &signals, nullptr);
-  execvpe(arguments[0], arguments, environment);
+  execvpe(options.executable.empty() ? arguments[0] : options.executable.c_str(), arguments, environment);
   const int code = errno;
   std::ignore = write(error_pipe, &code, sizeof code);
   _exit(EXIT_FAILURE);

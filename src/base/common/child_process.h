@@ -25,6 +25,7 @@ struct ProgramOptions {
   // The descriptors for standard input, output and error. -1 inherits the caller's.
   std::array<int, 3> streams{-1, -1, -1};
   std::string environment_variable;  // An optional `NAME=VALUE` that is added to the environment.
+  std::string executable;            // If not empty, it runs in place of the first argument.
 };
 
 // Runs `arguments`, whose first is searched in $PATH, and returns once the program has replaced the child. It

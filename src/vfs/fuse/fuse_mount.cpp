@@ -7,6 +7,8 @@
 
 #include "base/common/file_descriptor.h"
 #include "runtime/session/dead_mount.h"
+#include "vfs/fuse/connection_record.h"
+#include "vfs/fuse/device_store.h"
 #include "vfs/fuse/init_request.h"
 #include "vfs/fuse/request.h"
 
@@ -59,10 +61,12 @@ class SessionMount final : public FuseMount {
                const MountOptions& options)
       : loop_(loop),
         ends_with_session_(options.ends_with_session),
+        device_store_(options.device_store),
         channel_(std::move(stream), std::move(reconnect), /*is_mount=*/true),
         channel_timer_(loop.create_timer([this] { advance_channel(); })),
         state_(
             std::make_shared<fuse::MountState>(loop, fuse::RemoteNamespace(channel_, get_process_budget()))) {
+    state_->max_read_bytes = options.has_small_results ? kSmallReadBytes : kMaxTransferBytes;
     if (options.is_remote) channel_.mark_as_remote();
     channel_.set_observers([this] { channel_watch_.reset(); }, [this] { watch_channel(); });
     channel_.set_barrier_handler([this] { process_requests(kMaxRequestsPerBarrier); });
@@ -72,15 +76,54 @@ class SessionMount final : public FuseMount {
   ~SessionMount() override {
     watch_.reset();
     channel_.close({ENOTCONN, "the mount has ended"});
+    if (record_) fuse::clear_device_store(device_store_);
     if (state_->session != nullptr) {
       fuse_session_unmount(state_->session);
       fuse_session_destroy(state_->session);
     }
+    if (!inherited_mount_point_.empty()) std::ignore = remove_dead_mount(inherited_mount_point_);
     std::free(buffer_.mem);
   }
 
-  Status mount(const std::string& mount_point, unsigned max_read_bytes) {
-    state_->max_read_bytes = max_read_bytes;
+  Status mount(const std::string& mount_point) {
+    if (!open_session(mount_point)) {
+      return make_error(ENODEV, "cannot mount on {}: {}; without --mount, use `tgfs ls|read|write`",
+                        mount_point, diagnose_mount_failure(mount_point));
+    }
+    // No other program may inherit the descriptor: the mount fails at once only when its last copy is closed.
+    const int descriptor = fuse_session_fd(state_->session);
+    if (::fcntl(descriptor, F_SETFD, FD_CLOEXEC) != 0) return make_system_error("/dev/fuse");
+    const int size = fuse_session_receive_buf(state_->session, &buffer_);
+    if (size <= 0) return make_error(ENODEV, "cannot mount on {}: the kernel sent no request", mount_point);
+    fuse::process_init_request(state_->session, buffer_);
+    if (::fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0) return make_system_error("/dev/fuse");
+    // After a failure the store is empty, and a successor mounts again.
+    if (device_store_ >= 0) std::ignore = share_device(get_request(size));
+    watch_device();
+    return {};
+  }
+
+  // Until this has returned, each access to `mount_point` blocks.
+  Status resume_mount(const std::string& mount_point, fuse::StoredDevice stored) {
+    Result<fuse::ConnectionRecord> record = fuse::ConnectionRecord::resume(std::move(stored.record));
+    Result<FileDescriptor> device = record ? fuse::clone_device(stored.device.get()) : forward_error(record);
+    if (!device) return forward_error(device);
+    if (!open_session(fmt::format("/dev/fd/{}", device->get())))
+      return make_error(ENODEV, "cannot continue the mount on {}", mount_point);
+    const int descriptor = device->release();  // libfuse closes it.
+    if (Status status = fuse::replay_init_request(state_->session, record->get_init_request()); !status)
+      return status;
+    record_ = std::move(*record);
+    inherited_mount_point_ = mount_point;
+    state_->inodes.skip_ids(state_->last_handle = record_->get_base_id());
+    record_->wake_inherited_polls(descriptor);
+    watch_device();
+    return {};
+  }
+
+ private:
+  // `source` is a mount point, or /dev/fd/N for a device that is mounted.
+  bool open_session(const std::string& source) {
     fuse_lowlevel_ops operations{.init = negotiate_features};
     fuse::add_lookup_operations(operations);
     fuse::add_directory_operations(operations);
@@ -92,24 +135,37 @@ class SessionMount final : public FuseMount {
     fuse::add_lock_operations(operations);
     fuse_args arguments{};
     fuse_opt_add_arg(&arguments, "tgfsd");
-    fuse_opt_add_arg(&arguments,
-                     fmt::format("-ofsname=tgfs,subtype=tgfs,noatime,max_read={}", max_read_bytes).c_str());
+    fuse_opt_add_arg(
+        &arguments,
+        fmt::format("-ofsname=tgfs,subtype=tgfs,noatime,max_read={}", state_->max_read_bytes).c_str());
     state_->session = fuse_session_new(&arguments, &operations, sizeof operations, state_.get());
     fuse_opt_free_args(&arguments);
-    if (state_->session == nullptr || fuse_session_mount(state_->session, mount_point.c_str()) != 0) {
-      return make_error(ENODEV, "cannot mount on {}: {}; without --mount, use `tgfs ls|read|write`",
-                        mount_point, diagnose_mount_failure(mount_point));
-    }
-    // No other process may inherit the descriptor: the mount fails at once only when its last copy is closed.
+    return state_->session != nullptr && fuse_session_mount(state_->session, source.c_str()) == 0;
+  }
+
+  // Invariant: each request is read from a descriptor that ends with this process, so a crash leaves no
+  // caller waiting for a reply.
+  Status share_device(std::string_view init_request) {
     const int descriptor = fuse_session_fd(state_->session);
-    if (::fcntl(descriptor, F_SETFD, FD_CLOEXEC) != 0 || ::fcntl(descriptor, F_SETFL, O_NONBLOCK) != 0)
-      return make_system_error("/dev/fuse");
-    watch_ =
-        loop_.watch_descriptor(descriptor, [this](bool, bool) { process_requests(kMaxRequestsPerTurn); });
+    Result<fuse::ConnectionRecord> record = fuse::ConnectionRecord::create(init_request);
+    const Result<FileDescriptor> clone = record ? fuse::clone_device(descriptor) : forward_error(record);
+    if (!clone) return forward_error(clone);
+    if (Status status = fuse::store_device(device_store_, descriptor, record->get_descriptor()); !status)
+      return status;
+    ::dup3(clone->get(), descriptor, O_CLOEXEC);
+    record_ = std::move(*record);
     return {};
   }
 
- private:
+  void watch_device() {
+    watch_ = loop_.watch_descriptor(fuse_session_fd(state_->session),
+                                    [this](bool, bool) { process_requests(kMaxRequestsPerTurn); });
+  }
+
+  std::string_view get_request(int size) const {
+    return {static_cast<const char*>(buffer_.mem), static_cast<size_t>(size)};
+  }
+
   void watch_channel() {
     if (channel_.is_closed()) return ends_with_session_ ? loop_.stop() : void();
     if (!channel_watch_)
@@ -133,32 +189,26 @@ class SessionMount final : public FuseMount {
         if (size != -EAGAIN && size != -EINTR) loop_.stop();
         break;
       }
-      if (std::exchange(is_initialized_, true)) {
+      if (!record_ || !record_->intercept_request(fuse_session_fd(state_->session), get_request(size)))
         fuse_session_process_buf(state_->session, &buffer_);
-      } else {
-        fuse::process_init_request(state_->session, buffer_);
-      }
     }
     state_->read_replies.flush_replies();
   }
 
   EventLoop& loop_;
   bool ends_with_session_;
+  int device_store_;
+  std::optional<fuse::ConnectionRecord> record_;  // Set if a successor can continue the mount.
+  std::string inherited_mount_point_;
   client_protocol::Channel channel_;
   std::unique_ptr<DescriptorWatch> channel_watch_;
   std::unique_ptr<Timer> channel_timer_;
   std::shared_ptr<fuse::MountState> state_;
   fuse_buf buffer_{};
-  bool is_initialized_ = false;
   std::unique_ptr<DescriptorWatch> watch_;
 };
 
-}  // namespace
-
-Result<std::unique_ptr<FuseMount>> create_fuse_mount(EventLoop& loop, FileDescriptor stream,
-                                                     client_protocol::Channel::Connector reconnect,
-                                                     const MountOptions& options) {
-  const std::string& mount_point = options.mount_point;
+Result<std::string> prepare_mount_point(const std::string& mount_point) {
   if (const Status status = remove_dead_mount(mount_point); !status) return forward_error(status);
   std::error_code error;
   const std::filesystem::path directory = std::filesystem::canonical(mount_point + "/", error);
@@ -168,11 +218,22 @@ Result<std::unique_ptr<FuseMount>> create_fuse_mount(EventLoop& loop, FileDescri
     return make_error(EBUSY, "cannot mount on {}: another session or FUSE file system is mounted there",
                       mount_point);
   }
+  return directory;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<FuseMount>> create_fuse_mount(EventLoop& loop, FileDescriptor stream,
+                                                     client_protocol::Channel::Connector reconnect,
+                                                     const MountOptions& options) {
   auto mount = std::make_unique<SessionMount>(loop, std::move(stream), std::move(reconnect), options);
-  if (const Status status =
-          mount->mount(directory, options.has_small_results ? kSmallReadBytes : kMaxTransferBytes);
-      !status)
-    return forward_error(status);
+  std::optional<fuse::StoredDevice> stored = fuse::load_device(options.device_store);
+  const Status status = stored
+                            ? mount->resume_mount(options.mount_point, std::move(*stored))
+                            : prepare_mount_point(options.mount_point).and_then([&](const auto& directory) {
+                                return mount->mount(directory);
+                              });
+  if (!status) return forward_error(status);
   return mount;
 }
 

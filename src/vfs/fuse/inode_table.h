@@ -49,6 +49,8 @@ class InodeTable {
  public:
   explicit InodeTable(const std::shared_ptr<MemoryBudget>& budget);
 
+  // Later inodes get IDs above `last_id`.
+  void skip_ids(fuse_ino_t last_id) { last_id_ = last_id; }
   bool contains(fuse_ino_t id) const { return inodes_.contains(id); }
   InodePointer get_inode(fuse_ino_t id);
   // Counts one reference by the kernel to the child of `parent` at `path`.

@@ -3,7 +3,6 @@
 # Later the mount's process crashes. The mount of `tgfs up` must be replaced.
 # user: root
 # packages: fuse3 procps
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 install_programs() { install -D -t bin "$(command -v tgfs)" "$(command -v tgfsd)"; }
@@ -14,4 +13,4 @@ bin/tgfs up --mount mnt
 kill -KILL "$(pgrep -f '^[^ ]*tgfsd --role=mount')"
 sleep 4
 run_command ls mnt
-check_known_issue expect_output '^jobs$'
+expect_output '^jobs$'

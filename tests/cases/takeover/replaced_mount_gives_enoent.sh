@@ -3,7 +3,6 @@
 # directory.
 # user: root
 # packages: fuse3 procps
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 
@@ -20,5 +19,5 @@ print(dict(counts))
 END
 for _ in {1..3}; do sleep 1.5; ((!trigger)) || kill -KILL "$(pgrep -f -- '--role.mount')"; done &
 run_command python3 probe.py
-check_known_issue expect_status 0
-check_known_issue reject_output ENOENT
+expect_status 0
+reject_output ENOENT

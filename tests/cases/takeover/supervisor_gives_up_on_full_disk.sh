@@ -2,7 +2,6 @@
 # The front end crashes while the file system of the session directory is full for 10 s. The supervisor must replace it,
 # at the latest when there is space again, and the named group must survive.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir disk
@@ -17,4 +16,4 @@ sleep 10
 rm -f disk/filler
 sleep 5
 run_tgfs ls groups
-check_known_issue expect_output suspects
+expect_output suspects

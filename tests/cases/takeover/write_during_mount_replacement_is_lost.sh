@@ -2,7 +2,6 @@
 # The mount's process crashes and is replaced, while a program saves files with the usual makedirs, write and fsync.
 # Each save must fail or reach the node. With trigger=0 nothing crashes.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir export
@@ -31,4 +30,4 @@ done
 sleep 1
 touch is_done
 wait $writer_pid
-check_known_issue expect_equal 'confirmed files that the node lacks' 0 "$(< lost_count)"
+expect_equal 'confirmed files that the node lacks' 0 "$(< lost_count)"
