@@ -59,11 +59,13 @@ TGFS_API tgfs_file* tgfs_open(tgfs_session* session, const char* path, int flags
 /* Returns the number of bytes copied to `buffer`, or 0 at the end. Offset 0 reads every member afresh
  * (a read of stacks within 10 ms of the open may return the open's sample, unless a write came between), and
  * later offsets continue in the same result. After a write to a group, reads return the write's report from
- * its start, whatever the offset, until one returns 0. */
+ * its start, whatever the offset, until one returns 0. The partial content of a single file ends with its
+ * cause, such as EHOSTUNREACH, in place of 0. */
 TGFS_API ssize_t tgfs_read(tgfs_file* file, void* buffer, size_t size, uint64_t offset);
 
 /* Returns a whole fresh result, or after a write to a group its whole report, and stores its length in `size`
- * unless that is NULL. The bytes are followed by a NUL, and are valid until the next call on `file`. */
+ * unless that is NULL. The bytes are followed by a NUL, and are valid until the next call on `file`.
+ * They may be partial: see tgfs_is_complete. */
 TGFS_API const char* tgfs_read_all(tgfs_file* file, size_t* size);
 
 /* Applies one command or buffer to every member, at most once. Returns `size` if the report is complete.

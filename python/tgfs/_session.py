@@ -79,8 +79,12 @@ class Session(Handle):
         return File(self._call_function("tgfs_open", path, flags), path, self)
 
     def read_bytes(self, path: str) -> bytes:
+        """Return the whole content. For a single file that is partial, raise OSError with the cause."""
         with self.open_file(path, _READ_ONCE_FLAGS) as file:
-            return file.read_bytes()
+            content = file.read_bytes()
+            if not file.is_complete:
+                file.read_range(len(content), 1)
+            return content
 
     def write_bytes(self, path: str, data: bytes) -> None:
         data = encode_data(data)

@@ -40,9 +40,12 @@ tgfs_file* tgfs_open(tgfs_session* session, const char* path, int flags) {
 
 ssize_t tgfs_read(tgfs_file* file, void* buffer, size_t size, uint64_t offset) {
   return run_api_call<ssize_t>(-1, {file, buffer}, [&] {
-    return read_range(*file, offset, size, [&](size_t payload_size) {
+    const Result<size_t> received_size = read_range(*file, offset, size, [&](size_t payload_size) {
       return std::span(static_cast<char*>(buffer), std::min(size, payload_size));
     });
+    const std::optional<tgfs::Error>& failure = file->remote->get_read_failure();
+    const bool is_end = size > 0 && received_size == 0;
+    return is_end && failure ? tl::unexpected(*failure) : received_size;
   });
 }
 

@@ -31,8 +31,9 @@ Result<typename Request::Reply> query_file(tgfs_file& file, const Request& reque
 
 Result<size_t> File::read(std::span<char> buffer, uint64_t offset) {
   const ssize_t size = tgfs_read(file_.get(), buffer.data(), buffer.size(), offset);
-  if (size < 0) return get_last_error();
-  return size;
+  if (size >= 0) return size;
+  const tl::unexpected<Error> error = get_last_error();
+  return error.value() == file_->remote->get_read_failure() ? Result<size_t>(0) : error;
 }
 
 Result<std::string_view> File::read_all() {

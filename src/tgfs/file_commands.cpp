@@ -124,8 +124,11 @@ Result<ExitStatus> write_path(client::Session& session, const Arguments& argumen
       session.open_file(arguments.path, O_RDWR | O_CREAT | (arguments.should_append ? O_APPEND : mode_flag));
   if (!file) return forward_error(file);
   if (is_group) return write_to_group(*file, *data);
+  const bool is_selection = path->components.size() == 3 && path->components.front().text == "groups";
   uint64_t offset = 0;
   do {
+    // The close would apply a selection that has no newline, but not tell whether it is partial.
+    if (is_selection && !data->ends_with('\n') && std::ungetc(std::getchar(), stdin) == EOF) *data += '\n';
     if (const Status status = file->write(*data, offset); !status) return forward_error(status);
     offset += data->size();
     data = arguments.words.empty() ? read_standard_input(kMaxWriteBytes) : "";

@@ -64,7 +64,7 @@ class SettingsLoader {
     if (is_front_end() && !std::filesystem::is_directory(options_.plugin_directory, error) && !error) {
       error = std::make_error_code(std::errc::not_a_directory);
     }
-    if (!error) return {};
+    if (!error) return is_front_end() ? check_plugin_names(options_.plugin_directory) : Status();
     return make_error(error.value(), "--plugin-directory {}: {}", options_.plugin_directory, error.message());
   }
 

@@ -1,5 +1,6 @@
 #include "filter/plugin/plugin_directory.h"
 
+#include <filesystem>
 #include <map>
 
 #include "filter/plugin/plugin_filter.h"
@@ -28,6 +29,15 @@ class PluginDirectory final : public PluginSource {
 };
 
 }  // namespace
+
+Status check_plugin_names(const std::string& directory) {
+  std::error_code error;
+  for (const std::filesystem::path& path : std::filesystem::directory_iterator(directory, error)) {
+    if (path.extension() == ".so" && is_builtin_filter(path.stem().string()))
+      return make_error(EINVAL, "the plug-in {} has the name of a built-in filter; rename it", path.string());
+  }
+  return {};
+}
 
 std::shared_ptr<PluginSource> create_plugin_directory(std::string directory) {
   return std::make_shared<PluginDirectory>(std::move(directory));

@@ -483,6 +483,9 @@ ReadParameters GroupManager::prepare_read(GroupHandle id, const OpenHandle& hand
       });
     };
   }
+  // Other clients may share the first read, which must not get the short deadline of a call that has waited.
+  if (handle.write_wait > SharedCall{.timeout = options.timeout}.get_max_delay())
+    first_reads_.discard_stored_read(id);
   parameters.first_read = first_reads_.take_read(id, parameters.operation);
   if (parameters.first_read) parameters.deadlines.node = parameters.first_read->node_deadline;
   return parameters;
@@ -497,8 +500,8 @@ void GroupManager::enqueue_read(GroupHandle id, const OpenHandle& handle, const 
   if (!parameters.first_read && is_shareable_path(handle.path)) {
     // Subgroups of one group can have different members.
     const auto membership_id = reinterpret_cast<uintptr_t>(handle.membership.get());
-    call = {compute_sharing_key(handle.path, handle.files, membership_id), coordinator_.get_time(),
-            options.timeout};
+    call = {compute_sharing_key(handle.path, handle.files, membership_id),
+            coordinator_.get_time() - handle.write_wait, options.timeout};
   }
   auto start = [this, parameters, path = handle.path, deadline, call, call_time = coordinator_.get_time(),
                 on_done = hold_reservation(handle.own_memory, std::move(on_done))](
@@ -616,20 +619,26 @@ void GroupManager::write_group(GroupHandle handle, WriteRequest request, Callbac
   // Invariant: a group has one pending operation, and a stored first read is one.
   first_reads_.discard_stored_read(handle);
   // Recorded at the call, before the write waits in its queue, so no sample that it could follow stays valid.
-  first_reads_.record_write_start();
+  // Only the last part of an upload has an effect, and no part that ends before offset SIZE is the last.
+  uint64_t& upload_size = handles_.at(handle).upload_size;
+  if (is_upload_path(open_handle->path) && request.offset == 0 && has_data(request.mode))
+    upload_size = parse_leading_number(request.data);
+  const bool may_change_stacks =
+      !has_data(request.mode) || request.offset + request.data.size() >= upload_size;
+  if (may_change_stacks) first_reads_.record_write_start();
   const bool may_change_files =
       !open_handle->is_control && classify_path(open_handle->path) != PathKind::kControlFile;
   auto send_write =
-      [this, membership = open_handle->membership,
+      [this, may_change_stacks, membership = open_handle->membership,
        call = WriteCall{open_handle->write_expiry, may_change_files},
        write = WriteOperation{open_handle->files, std::move(request), open_handle->write_tag}, deadlines,
        format = options.format, on_done = hold_reservation(open_handle->own_memory, std::move(on_done))](
           const std::function<void()>& leave_queue, const std::function<void()>& leave_window) mutable {
+        call.on_transit_end = leave_window;
         start_write(coordinator_, write_fence_, membership, std::move(write), deadlines, std::move(call),
-                    [this, leave_queue, leave_window, format, on_done](uint64_t operation,
-                                                                       const Accounting& accounting) {
-                      first_reads_.record_write_end();
-                      leave_window();
+                    [this, may_change_stacks, leave_queue, format, on_done](uint64_t operation,
+                                                                            const Accounting& accounting) {
+                      if (may_change_stacks) first_reads_.record_write_end();
                       leave_queue();
                       on_done(render_write_report(operation, accounting, format));
                     });

@@ -89,6 +89,7 @@ class GroupManager final : public GroupService {
     WriteTag write_tag;
     std::shared_ptr<const TimePoint> write_expiry;
     uint64_t client_key = 0;
+    uint64_t upload_size = 0;  // The SIZE in the first line of an upload, or 0 if unknown.
     uint32_t owner_count = 1;
     bool may_be_restored = false;
     bool is_restored = false;

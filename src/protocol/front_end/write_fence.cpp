@@ -1,5 +1,6 @@
 #include "protocol/front_end/write_fence.h"
 
+#include <algorithm>
 #include <set>
 
 namespace tgfs {
@@ -106,6 +107,12 @@ class WriteFence::FencedWrite : public std::enable_shared_from_this<FencedWrite>
                    std::bind_front(&FencedWrite::add_coverage, this));
   }
 
+  // A renewal for stragglers alone would only prolong the wait after they have been given up.
+  bool awaits_responsive_node() const {
+    return std::ranges::any_of(
+        exchanges_, [this](GatherId id) { return id != probe_ && !coordinator_.awaits_only_stragglers(id); });
+  }
+
   void renew_expiry() {
     const TimePoint expiry = compute_expiry();
     if (expiry <= expiry_) return;
@@ -166,13 +173,14 @@ class WriteFence::FencedWrite : public std::enable_shared_from_this<FencedWrite>
     const auto self = shared_from_this();
     send_batch();
     if (!has_ended_ && !should_end() && (!exchanges_.empty() || !ready_nodes_.empty())) {
-      if (!has_caller_left() && !unconfirmed_nodes_.empty()) renew_expiry();
+      if (!has_caller_left() && awaits_responsive_node()) renew_expiry();
       return schedule_step(get_step_interval());
     }
     // Invariant: the write leaves the pending set before its caller learns the outcome. Every later request
     // then makes a node refuse a delayed copy of it.
     if (!std::exchange(has_ended_, true)) coordinator_.end_operation(write_.operation_number);
     ready_nodes_ = {};
+    write_.body = {};
     coordinator_.cancel_exchange(renewal_);
     while (!exchanges_.empty()) coordinator_.finish_exchange(*exchanges_.begin());
     remove_exited_nodes();
@@ -183,6 +191,7 @@ class WriteFence::FencedWrite : public std::enable_shared_from_this<FencedWrite>
       coordinator_.cancel_timer(timer_);
       fence_.writes_.remove(self);
     }
+    if (call_.on_transit_end) std::exchange(call_.on_transit_end, nullptr)();
     if (!on_done_ || (may_still_start && call_.may_change_files)) return;
     std::exchange(on_done_, nullptr)(
         coverage_.violation ? make_violated_coverage(write_.targets, *coverage_.violation) : coverage_);
@@ -192,7 +201,7 @@ class WriteFence::FencedWrite : public std::enable_shared_from_this<FencedWrite>
   Coordinator& coordinator_;
   const uint64_t term_ = fence_.term_;
   Exchange write_;
-  const WriteCall call_;
+  WriteCall call_;
   std::function<void(Coverage)> on_done_;  // Empty once called.
   const bool is_recovery_;
   Coverage coverage_;

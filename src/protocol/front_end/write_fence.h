@@ -28,6 +28,8 @@ inline constexpr Duration kMaxExpiryDistance = std::chrono::seconds(10);
 struct WriteCall {
   std::shared_ptr<const TimePoint> caller_expiry;  // See GroupService::set_write_expiry. May be null.
   bool may_change_files = false;                   // Not only processes, each of which has one node.
+  // Runs when its data is no longer in transit, which can be long before `Exchange::on_done`.
+  std::function<void()> on_transit_end;
 };
 
 class WriteFence {

@@ -116,7 +116,7 @@ class PathWalker {
       if (component.is_selector) return visit_selected(entry, *job, depth);
       if (*job) add_absent_ranks(**job, component, /*includes_unidentified=*/is_merged_);
       auto child = find_child(*entry, component.text, depth);
-      if (!child && is_needed_directory(depth) && ignore_absence(child.error()))
+      if (!child && is_needed_directory(*entry, depth) && ignore_absence(child.error()))
         return add_undecided_name({ENOENT, fmt::format("the directory '{}' is missing; make it with `tgfs "
                                                        "mkdir -p`, or select only the nodes that have it",
                                                        component.text)});
@@ -130,9 +130,14 @@ class PathWalker {
     return depth == path_.components.size() ? add_match(entry, *parent) : visit_file(entry, *parent, depth);
   }
 
-  bool is_needed_directory(size_t depth) const {
-    constexpr size_t kExportDepth = 4;  // nodes/NODE/files/EXPORT
-    return options_.needs_directory && depth >= kExportDepth && depth + 1 < path_.components.size();
+  // A node lists an export even if its directory is missing.
+  bool is_needed_directory(Entry& parent, size_t depth) const {
+    constexpr size_t kExportIndex = 3;  // nodes/NODE/files/EXPORT
+    if (!options_.needs_directory || depth < kExportIndex || depth + 1 >= path_.components.size())
+      return false;
+    if (depth > kExportIndex) return true;
+    const auto exports = parent.list_children(blocking_);
+    return !exports || std::ranges::count(*exports, path_.components[depth].text, &DirectoryEntry::name) > 0;
   }
 
   // For a literal rank of a selected job. The front end ignores the absence if another node has the rank.

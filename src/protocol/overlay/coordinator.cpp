@@ -223,14 +223,18 @@ void Coordinator::advance_detector(Duration elapsed_time) {
   if (!stragglers_.empty() || !detector_.is_idle()) schedule_detector_tick();
 }
 
-void Coordinator::expire_stragglers(GatherId id) {
+bool Coordinator::awaits_only_stragglers(GatherId id) const {
   const auto position = stragglers_.find(id);
-  if (position == stragglers_.end()) return;
-  const Stragglers& stragglers = position->second;
+  return position != stragglers_.end() &&
+         (position->second.silent | position->second.late).includes(exchanges_.at(id)->find_awaited_nodes());
+}
+
+void Coordinator::expire_stragglers(GatherId id) {
+  if (!awaits_only_stragglers(id)) return;
+  const Stragglers& stragglers = stragglers_.at(id);
   ActiveExchange& active = *exchanges_.at(id);
   const Deadlines& deadlines = active.exchange.deadlines;
   const RangeSet awaited = active.find_awaited_nodes();
-  if (!(stragglers.silent | stragglers.late).includes(awaited)) return;
   RangeSet remaining = awaited - detector_.find_expired(stragglers, deadlines.timeout);
   if (active.plan_number != roster_.get_plan_number())
     remaining -= roster_.find_replaced_daemons(remaining, active.plan_number);

@@ -122,6 +122,7 @@ class Coordinator final : public StateMachine {
   void cancel_exchange(GatherId id);
   bool has_exchange(GatherId id) const { return exchanges_.contains(id); }
   std::optional<ExchangeProgress> find_exchange(GatherId id) const;
+  bool awaits_only_stragglers(GatherId id) const;
   void set_query_handler(QueryHandler on_query) { on_query_ = std::move(on_query); }
   void set_notice_handler(NoticeHandler on_notice) { on_notice_ = std::move(on_notice); }
   // Precedes the first event.

@@ -12,7 +12,7 @@
 namespace tgfs::process {
 namespace {
 
-constexpr Duration kExitCheckInterval = std::chrono::seconds(2);
+constexpr Duration kScanInterval = std::chrono::milliseconds(500);
 // A read that overlaps the preparation competes with it for the CPUs.
 constexpr Duration kMaxPreparationDelay = std::chrono::milliseconds(25);
 
@@ -126,14 +126,15 @@ void prepare_ranks(const StatePointer& state, const std::shared_ptr<std::promise
     get_background_threads().submit_job([state, rank = rank, end] { prepare_target(*rank, state->modules); });
 }
 
-// Closes the descriptors of a job that has ended, even if no request follows. Ends with the provider.
-void release_exited_processes(const std::weak_ptr<ProviderState>& weak_state) {
+// Even if no request follows, closes the descriptors of a job that has ended, and finds new ranks: without a
+// job size, nothing else would show the highest ones after their exit. Ends with the provider.
+void scan_periodically(const std::weak_ptr<ProviderState>& weak_state) {
   for (;;) {
-    std::this_thread::sleep_for(kExitCheckInterval);
+    std::this_thread::sleep_for(kScanInterval);
     const auto state = weak_state.lock();
     if (!state) return;
     state->modules.release_unused_descriptors(Clock::now());
-    if (state->scanner.has_exited_rank()) std::ignore = state->scanner.scan_processes();
+    std::ignore = state->scanner.scan_processes();
   }
 }
 
@@ -154,7 +155,7 @@ class ProcfsProvider : public RealProcessProvider {
     const std::future<void> preparation = end->get_future();
     get_background_threads().submit_job(
         [state = state_, end = std::move(end)] { prepare_ranks(state, end); });
-    get_background_threads().submit_job([state = std::weak_ptr(state_)] { release_exited_processes(state); });
+    get_background_threads().submit_job([state = std::weak_ptr(state_)] { scan_periodically(state); });
     preparation.wait_for(kMaxPreparationDelay);
   }
 

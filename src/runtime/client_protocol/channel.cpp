@@ -268,6 +268,7 @@ bool Channel::receive_input() {
 void Channel::start_payload() {
   const auto [version, body_size, payload_size, id, shared_size, slot_index, send_time] = input_.header;
   input_.payload = std::span<char>(static_cast<char*>(nullptr), payload_size);
+  if (payload_size >= kMinWindowBytes) input_.payload_start_time = Clock::now();
   const auto found = calls_.find(id);
   if (found == calls_.end() || body_size == 0 || !found->second.options.allocate_payload) return;
   try {
@@ -280,8 +281,20 @@ void Channel::start_payload() {
   }
 }
 
+// The buffers on the way can make a small payload seem fast, so the window grows only in steps.
+void Channel::update_window(const Input& input) {
+  constexpr Duration kWindowDuration = std::chrono::milliseconds(250);
+  constexpr double kMaxGrowthFactor = 4;
+  if (input.header.payload_size < kMinWindowBytes) return;
+  const std::chrono::duration<double> duration = Clock::now() - input.payload_start_time;
+  const double factor = std::min(kWindowDuration / duration, kMaxGrowthFactor);
+  window_bytes_ = std::clamp(static_cast<uint64_t>(static_cast<double>(input.header.payload_size) * factor),
+                             kMinWindowBytes, kSlotBytes);
+}
+
 void Channel::deliver_response() {
   const Input input = std::exchange(input_, {});
+  update_window(input);
   const CallId id = input.header.call;
   silent_connection_count_ = 0;
   std::optional<TimePoint> request_time;

@@ -80,10 +80,14 @@ class Channel {
   // The stream leads to another host, so round trips are slow.
   void mark_as_remote() { is_remote_ = true; }
   bool is_remote() const { return is_remote_; }
+  // Returns how much of a long content to request at once. The responses to later calls wait behind it.
+  uint64_t get_window_bytes() const { return is_remote_ || is_forwarded_ ? window_bytes_ : kSlotBytes; }
   uint64_t get_client_key() const;
   bool is_closed() const { return close_cause_.has_value(); }
 
  private:
+  static constexpr uint64_t kMinWindowBytes = uint64_t{256} << 10;
+
   using Frame = std::shared_ptr<std::string>;
 
   struct Call {
@@ -109,6 +113,7 @@ class Channel {
     std::string body;
     std::optional<std::span<char>> payload;  // What is missing. Its data is null if it is being discarded.
     size_t received_size = 0;                // Of the header and the body.
+    TimePoint payload_start_time;
   };
 
   void add_call(const Request& request, CallOptions options, Completion<std::string_view> on_done);
@@ -129,6 +134,7 @@ class Channel {
   ssize_t receive_bytes(std::span<char> destination);
   void start_payload();
   void deliver_response();
+  void update_window(const Input& input);
   void replace_stream();
 
   FileDescriptor stream_;
@@ -151,6 +157,7 @@ class Channel {
   std::string buffer_;  // Received bytes, of which those from `buffer_offset_` on are not yet in `input_`.
   size_t buffer_offset_ = 0;
   std::shared_ptr<const char> arena_;  // The mapping of the connection's memfd.
+  uint64_t window_bytes_ = kMinWindowBytes;
   ServerClock server_clock_;
   bool has_hello_reply_ = false;  // On the current connection.
   bool is_awaiting_server_time_ = false;

@@ -41,6 +41,7 @@ class RemoteFile : public std::enable_shared_from_this<RemoteFile> {
   // False if `close` only discards the file.
   bool needs_finish() const;
 
+  uint64_t get_window_bytes() const { return channel_.get_window_bytes(); }
   const FileTraits& get_traits() const { return traits_; }
   const JobSurvey& get_survey() const { return opened_->survey; }
   // Null unless the file is a stream.

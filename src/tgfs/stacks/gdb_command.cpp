@@ -50,6 +50,8 @@ Status download_core(client::Session& session, const std::string& path, const Fi
   for (uint64_t offset = 0;;) {
     const Result<size_t> size = file->read(block, offset);
     if (!size) return forward_error(size);
+    if (*size == 0 && !file->is_complete())
+      print_diagnostic("partial: a node is missing, on which another process may claim the rank");
     if (*size == 0) return {};
     std::string_view bytes(block.data(), *size);
     if (const Status status = write_all(output.get(), bytes); !status)

@@ -8,9 +8,6 @@
 namespace tgfs::fuse {
 namespace {
 
-// Generated content is fetched in windows of this size, so that most results take one round trip.
-constexpr uint64_t kWindowBytes = client_protocol::kSlotBytes;
-
 void reply_bytes(fuse_req_t request, FileHandle& handle, const Bytes& content, uint64_t start, size_t size) {
   const std::string_view bytes = content.view.substr(std::min<uint64_t>(start, content.view.size()), size);
   handle.is_content_lost = false;
@@ -62,18 +59,20 @@ void read_range(fuse_req_t request, uint64_t key, size_t size, off_t offset, int
   if (!is_report && offset != 0 && reply_from_window(request, handle, size, offset)) return;
   handle.window.reset();
   const std::shared_ptr<MemoryBudget>& budget = state.file_system.get_budget();
-  const Result<SharedReservation> memory = reserve_memory(budget, kWindowBytes, MemoryUse::kFileContent);
+  // Generated content is fetched in windows, so that most results take one round trip.
+  const uint64_t window_bytes = std::max<uint64_t>(handle.file->get_window_bytes(), size);
+  const Result<SharedReservation> memory = reserve_memory(budget, window_bytes, MemoryUse::kFileContent);
   const bool has_window = !is_report && !traits.is_single_real_file && memory;
-  const auto reply = [&state, request, key, size, offset,
+  const auto reply = [&state, request, key, size, offset, window_bytes,
                       memory = has_window ? *memory : nullptr](Bytes bytes) {
     FileHandle& reader = state.files.at(key);
     reply_bytes(request, reader, bytes, 0, size);
     if (!memory || reader.file->has_pending_report()) return;
     memory->force_size(bytes.view.size());
-    const bool is_last = bytes.view.size() < kWindowBytes;
+    const bool is_last = bytes.view.size() < window_bytes;
     reader.window = {attach_reservation(std::move(bytes), memory), static_cast<uint64_t>(offset), is_last};
   };
-  handle.file->read_shared(offset, has_window ? kWindowBytes : size,
+  handle.file->read_shared(offset, has_window ? window_bytes : size,
                            make_callback<Bytes>(request, OnInterrupt::kFail, reply));
 }
 

@@ -195,8 +195,9 @@ void GroupsSubtree::open_file(const Path& path, int flags, Callback<OpenFilePoin
   if (target->kind == TargetKind::kSelectFile) return on_done(create_select_file(target->group));
   if (target->kind == TargetKind::kMembersFile) {
     if (is_opened_for_writing(flags)) return on_done(make_path_error(EACCES, path));
-    return on_done(create_generated_file(
-        [group = target->group] { return make_line_content(group->format_members()); }));
+    return on_done(
+        create_generated_file([group = target->group] { return make_line_content(group->format_members()); },
+                              target->group->get_identity()));
   }
   if (target->member_path.components.size() < 2) return on_done(make_path_error(EISDIR, path));
   auto open_members = [this, target = *target, start = std::chrono::steady_clock::now(),

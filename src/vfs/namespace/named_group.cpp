@@ -12,8 +12,9 @@ struct GroupRecord {
   pid_t owner_pid = 0;
   std::string_view line;
   std::string_view checkpoint;  // Empty until the membership is fixed.
+  std::string_view identity;
 
-  TGFS_FIELDS(owner_pid, line, checkpoint)
+  TGFS_FIELDS(owner_pid, line, checkpoint, identity)
 };
 
 }  // namespace
@@ -24,7 +25,7 @@ void NamedGroup::update_record() {
   const std::optional<ScopedGroup>& group = group_ ? group_ : uncommitted_group_;
   const std::string checkpoint = group ? group->get_service().save_group(group->get_handle()) : "";
   journal.put_record(JournalTable::kNamedGroups, name_,
-                     encode_value(GroupRecord{owner_pid_, line_, checkpoint}));
+                     encode_value(GroupRecord{owner_pid_, line_, checkpoint, identity_}));
 }
 
 void NamedGroup::commit_record(Callback<void> on_done) {
@@ -33,6 +34,8 @@ void NamedGroup::commit_record(Callback<void> on_done) {
 }
 
 void NamedGroup::commit_presence(bool is_present, Callback<void> on_done) {
+  if (const auto context = context_.lock(); identity_.empty())
+    identity_ = fmt::format("{}.{}", context->lineage_id, context->service.allocate_operation_number());
   is_present_ = is_present;
   commit_record(
       [this, self = shared_from_this(), is_present, on_done = std::move(on_done)](const Status& status) {
@@ -45,8 +48,9 @@ void NamedGroup::commit_presence(bool is_present, Callback<void> on_done) {
 }
 
 Status NamedGroup::restore_record(std::string_view record) {
-  const auto [owner_pid, line, checkpoint] = decode_value<GroupRecord>(record).value();
+  const auto [owner_pid, line, checkpoint, identity] = decode_value<GroupRecord>(record).value();
   owner_pid_ = owner_pid;
+  identity_ = identity;
   is_present_ = true;
   if (checkpoint.empty()) return {};
   line_ = line;

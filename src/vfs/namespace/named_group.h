@@ -18,6 +18,8 @@ class NamedGroup : public std::enable_shared_from_this<NamedGroup> {
   // Adds the group to the journal, or removes it. After an error the journal is as before.
   void commit_presence(bool is_present, Callback<void> on_done);
   Status restore_record(std::string_view record);
+  // Differs from that of each other group of this name, also in another lineage.
+  const std::string& get_identity() const { return identity_; }
   pid_t get_owner_pid() const { return owner_pid_; }
 
   // Fixes the membership, once.
@@ -45,6 +47,7 @@ class NamedGroup : public std::enable_shared_from_this<NamedGroup> {
   std::weak_ptr<FileContext> context_;
   SharedReservation memory_;
   std::string name_;
+  std::string identity_;
   pid_t owner_pid_;
   bool is_present_ = false;
   SharedReservation members_memory_;

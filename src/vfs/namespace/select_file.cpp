@@ -42,7 +42,14 @@ class SelectFile final : public GeneratedFile {
 
   bool has_unfinished_input() const override { return !input_.empty(); }
   bool has_repeatable_writes() const override { return false; }
-  std::string save_state() const override { return input_.empty() && status_ ? "" : "input"; }
+  std::string save_state() const override {
+    return input_.empty() && status_ ? group_->get_identity() : "input";
+  }
+  Status restore_state(std::string_view state, bool has_read) override {
+    if (state != group_->get_identity())
+      return make_error(ESTALE, "the file's input or its group was lost with the front end");
+    return GeneratedFile::restore_state({}, has_read);
+  }
   bool is_complete() const override { return !group_->is_selected() || group_->get_undecided().empty(); }
 
  private:

@@ -4,7 +4,6 @@
 # behind the result on the mount's one stream, so the `resume` fails with ETIMEDOUT and the ranks stay stopped. With
 # trigger=0 the large read uses a second mount, on the same kind of link.
 # user: root
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 mkdir data mnt other_mnt
@@ -28,4 +27,4 @@ if ((trigger)); then read_directory=mnt; fi
 cat "$read_directory/nodes/@all:format=json:timeout=1m/files/data/dump" > /dev/null &
 sleep 0.7
 run_command bash -c 'echo resume > mnt/jobs/sim/@all:timeout=3s/ctl'
-check_known_issue expect_status 0
+expect_status 0

@@ -3,13 +3,12 @@
 # the mount must be refused, and not succeed without that node. With trigger=0 the export's directory exists and a
 # subdirectory is missing.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim0/etc
 ((trigger)) || mkdir hosts/sim1
 echo 'threads = 8' > app.conf
 start_mounted_session --simulate 2 --export 'data=hosts/{node}:rw'
-check_known_issue expect_equal "setup: sim1's exports" data "$(ls mnt/nodes/sim1/files)"
+expect_equal "setup: sim1's exports" data "$(ls mnt/nodes/sim1/files)"
 run_command cp app.conf mnt/nodes/@all/files/data/etc/app.conf
-((exit_status != 0)) || [[ -e hosts/sim1/etc/app.conf ]] || check_known_issue fail_case "cp exited with 0 without sim1; its report: $(< mnt/results/last)"
+((exit_status != 0)) || [[ -e hosts/sim1/etc/app.conf ]] || fail_case "cp exited with 0 without sim1; its report: $(< mnt/results/last)"

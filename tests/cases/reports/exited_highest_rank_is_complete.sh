@@ -1,7 +1,6 @@
 #!/bin/bash
 # The launcher sets PMI_JOBID and PMI_RANK but no size, and the highest of four ranks exits while a session is running.
 # `tgfs stacks` names rank 3 and exits with 3, or says that the job's size is unknown. With trigger=0 PMI_SIZE is set.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 start_session
@@ -13,4 +12,4 @@ kill -KILL "${rank_pids[3]}"
 wait "${rank_pids[3]}" || true
 run_tgfs stacks
 ! has_output 'size' || exit 0
-check_known_issue expect_status 3
+expect_status 3

@@ -4,7 +4,6 @@
 # file, and Python's Session.read_bytes returns plain bytes, so its caller cannot learn that the content is undecided.
 # Here the silent node really has a second claimant of the rank. With trigger=0 the node answers.
 # user: root
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 start_session --simulate 1 --ranks-per-node 1
@@ -23,11 +22,11 @@ if ((trigger)); then
   wait_until is_daemon_absent n2
 fi
 run_tgfs read jobs/job/0/cmdline
-check_known_issue expect_status '[13]'
+expect_status '[13]'
 run_command python3 -c 'import sys, tgfs
 try:
     content = tgfs.Session().read_bytes(sys.argv[1])
     print("complete" if getattr(content, "is_complete", True) else "partial", content)
 except OSError as error:
     print("error", error)' jobs/job/0/cmdline
-check_known_issue expect_output '^(error|partial)'
+expect_output '^(error|partial)'

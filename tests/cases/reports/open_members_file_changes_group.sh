@@ -2,7 +2,6 @@
 # A client has groups/hang/members open. Another one removes the group and makes a new one of that name, and then the
 # front end is replaced. An open file keeps its group after `rmdir` and through a replacement, or fails, but never
 # changes silently. The descriptor now lists the other group's members. With trigger=0 the front end stays.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 start_session --simulate 2 --ranks-per-node 2
@@ -26,4 +25,4 @@ with tgfs.Session() as session, session.open_file("groups/hang/members") as memb
         print("after: error", error)
 END
 run_command python3 client.py "$(get_daemon_pid front_end)" "$trigger"
-check_known_issue expect_output '^after: (0-1$|error)'
+expect_output '^after: (0-1$|error)'

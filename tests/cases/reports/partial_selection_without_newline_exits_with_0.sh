@@ -2,7 +2,6 @@
 # A node is down, and a script pipes a selection without a final newline into `tgfs write groups/NAME/select`. If the
 # membership is partial, `tgfs write` exits with status 3. It exits with 0 and
 # prints nothing, and `members` has no label either. With trigger=0 the line has its newline.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 start_session --simulate 4 --ranks-per-node 2
@@ -14,4 +13,4 @@ run_command bash -c "printf 'jobs/sim/@all$line_end' | tgfs write groups/hang/se
 selection_status=$exit_status
 run_tgfs read groups/hang/members
 [[ $selection_status == [13] ]] ||
-  check_known_issue fail_case "expected exit status 3 for a selection of 8 ranks with the members $output, got $selection_status"
+  fail_case "expected exit status 3 for a selection of 8 ranks with the members $output, got $selection_status"

@@ -41,8 +41,16 @@ class UploadTest : public RaceTest {
 TEST_F(UploadTest, OpenBesideAnUploadTakesTheSampleOfItsRead) {
   upload_.write_part(UploadClient::kLargePartBytes);
   Group& group = open_group(kStackSpec);
+  EXPECT_EQ(get_process(5).reads.size(), 1);
   EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15");
   EXPECT_EQ(get_process(5).reads.size(), 1);
+}
+
+TEST_F(UploadTest, ReadAfterTheLastPartIsFresh) {
+  Group& group = open_group(kStackSpec);
+  upload_.write_part(20, /*is_last=*/true);
+  EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15");
+  EXPECT_EQ(get_process(5).reads.size(), 2);
 }
 
 TEST_F(UploadTest, PartOfAnySizeWaitsUntilTheEndOfARead) {

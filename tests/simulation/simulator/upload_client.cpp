@@ -5,7 +5,7 @@ namespace tgfs::simulation {
 UploadClient::UploadClient(Scheduler& scheduler, Cluster& cluster, const History& history)
     : scheduler_(scheduler), cluster_(cluster), history_(history) {
   cluster.get_model().on_upload = [this](uint32_t node, const std::string& data) {
-    scheduler_.check(written_nodes_[std::stoull(data)].insert(node).second,
+    scheduler_.check(written_nodes_[std::stoull(data.substr(data.find(' ')))].insert(node).second,
                      "promise 2: node {} took a part of an upload twice", node);
   };
 }
@@ -39,7 +39,7 @@ void UploadClient::open_upload(Duration timeout) {
   });
 }
 
-void UploadClient::write_part(size_t byte_count) {
+void UploadClient::write_part(size_t byte_count, bool is_last) {
   begin_call();
   const auto check_report = [this, number = call_count_](const Result<Report>& report) {
     is_waiting_ = false;
@@ -50,8 +50,9 @@ void UploadClient::write_part(size_t byte_count) {
     scheduler_.check(ok_count == cluster_.get_options().model.node_count || !is_healthy(),
                      "part {} of an upload lacks a node without a fault", number);
   };
-  get_service().write_group(handle_.value(), {.data = fmt::format("{:<{}}", call_count_, byte_count)},
-                            check_report);
+  // Each part starts as an upload does, with its SIZE.
+  const std::string line = fmt::format("{} {}", is_last ? 0 : 2 * byte_count, call_count_);
+  get_service().write_group(handle_.value(), {.data = fmt::format("{:<{}}", line, byte_count)}, check_report);
 }
 
 void UploadClient::begin_call() {

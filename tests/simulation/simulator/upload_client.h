@@ -17,7 +17,7 @@ class UploadClient {
 
   // These two require that the front end is running, and that this client is idle.
   void open_upload(Duration timeout);
-  void write_part(size_t byte_count);
+  void write_part(size_t byte_count, bool is_last = false);
   bool is_idle() const { return !is_waiting_ || epoch_ != cluster_.get_epoch(); }
   // Returns the number of `ok` outcomes of all parts.
   uint64_t get_ok_count() const { return ok_count_; }

@@ -103,12 +103,6 @@ Result<ProcessPointer> ProcessScanner::open_process(pid_t pid) {
       [&](const SnapshotPointer& snapshot) { return snapshot->open_process(pid); });
 }
 
-bool ProcessScanner::has_exited_rank() {
-  const SnapshotPointer snapshot = get_snapshot_since({});
-  return snapshot &&
-         std::ranges::any_of(snapshot->ranks, [](const auto& rank) { return rank.second->has_exited(); });
-}
-
 std::optional<RankIdentity> ProcessScanner::find_rank(const Process& process) {
   SnapshotPointer snapshot = get_snapshot_since(Clock::now() - kMaxSnapshotAge);
   const auto has_process = [&] {

@@ -43,8 +43,6 @@ class ProcessScanner {
   Result<SnapshotPointer> scan_processes(Blocking blocking = Blocking::kAllowed);
   // Unlike Process::open, does not block on a process that is stuck in exec, and takes no thread's ID.
   Result<ProcessPointer> open_process(pid_t pid);
-  // Of the last scan.
-  bool has_exited_rank();
   // Returns nothing unless `process` is a rank. Reuses a recent snapshot that includes the process.
   std::optional<RankIdentity> find_rank(const Process& process);
   // `process` was a rank in an earlier scan. Returns ESTALE if it has since turned out to be a wrapper, or

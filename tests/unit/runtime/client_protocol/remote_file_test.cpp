@@ -222,6 +222,44 @@ TEST_F(RemoteFileTest, RealFileRefusesWritesAfterAnUnknownOutcome) {
   EXPECT_FALSE(file_->needs_finish());
 }
 
+TEST_F(RemoteFileTest, WriteWaitsForTheHelloAndIsDatedByTheServersClock) {
+  open_file("jobs/sim/@all/ctl");
+  answers_hello_ = false;
+  crash_front_end();
+  start_write();
+  EXPECT_THAT(receive_requests(), ElementsAre(kIndexOf<HelloRequest>, kIndexOf<RestoreRequest>));
+  EXPECT_FALSE(channel_.has_output());
+  const TimePoint server_time = Clock::now() + 1h;
+  send_bytes(encode_frame(ResponseHeader{.call = requests_.front().header.call, .send_time = server_time},
+                          ReplyBody<HelloRequest::Reply>(HelloRequest::Reply{})));
+  ASSERT_EQ(receive_requests().back(), kIndexOf<ChangeRequest>);
+  EXPECT_EQ(requests_.back().header.has_server_time, 1);
+  EXPECT_LE(requests_.back().header.start_time, server_time);
+  EXPECT_GT(requests_.back().header.start_time, server_time - 10min);
+}
+
+TEST_F(RemoteFileTest, LostWriteReturnsOnlyWhenAFrontEndHasRevokedIt) {
+  open_file("nodes/@all/files/data/file", {.has_repeatable_writes = false, .has_mount_writer = true});
+  start_write();
+  crash_front_end();
+  EXPECT_EQ(write_code_, std::nullopt);
+  EXPECT_THAT(receive_requests(),
+              ElementsAre(kIndexOf<HelloRequest>, kIndexOf<RestoreRequest>, kIndexOf<AbandonChangeRequest>));
+  EXPECT_EQ(write_code_, EIO);
+}
+
+TEST_F(RemoteFileTest, ProgressOfAWriteIsAnsweredWithItsRenewal) {
+  open_file("nodes/@all/files/data/file", {.has_repeatable_writes = false});
+  start_write();
+  receive_requests();
+  const RequestHeader write = requests_.back().header;
+  send_bytes(encode_frame(ResponseHeader{.call = write.call}, std::monostate{}));
+  receive_requests();
+  EXPECT_EQ(std::get<RenewChangeRequest>(requests_.back().decode()).renewed_call, write.call);
+  EXPECT_GT(requests_.back().header.start_time, write.start_time);
+  EXPECT_EQ(requests_.back().header.start_time + write.timeout + kDeadlineTolerance, channel_.get_wakeup());
+}
+
 TEST_F(RemoteFileTest, LateResponseDoesNotCompleteTheNextCall) {
   open_file("jobs/sim/@all:timeout=1ms/stack");
   start_read();
