@@ -58,12 +58,12 @@ std::string explain_start_error(const Error& error) {
 }
 
 // Containers share their kernel's boot ID but not their processes, and copies of one virtual machine's
-// snapshot share both numbers but not their address.
-std::string get_host_id(const std::string& node_address) {
+// snapshot share both numbers but not their address. Pods with `hostPID` differ only in that.
+std::string get_host_id(const RemoteSettings& remote, const std::string& node_address) {
   std::error_code error;
   return fmt::format("{} {} {} {}", trim_text(read_file("/proc/sys/kernel/random/boot_id").value_or("")),
                      std::filesystem::read_symlink("/proc/self/ns/pid", error).string(), geteuid(),
-                     node_address.substr(0, node_address.rfind(':')));
+                     remote.has_host_processes ? "" : node_address.substr(0, node_address.rfind(':')));
 }
 
 // Root in a container lacks it by default.
@@ -126,7 +126,7 @@ Status start_daemons(AgentRequest request) {
                 .was_reached = true,
                 .has_relay = relay && relay_address,
                 .warning = explain_ptrace_restriction(),
-                .host_id = node && address ? get_host_id(*address) : ""});
+                .host_id = node && address ? get_host_id(request.remote, *address) : ""});
   return {};
 }
 
@@ -175,6 +175,8 @@ Status run_request(const AgentRequest& request) {
   Status started = request.front_end ? serve_front_end_request(request) : start_daemons(request);
   // Another agent may have replaced this one, and its daemons have the same tag.
   if (!started) std::ignore = end_own_session_processes(get_host_tag(request));
+  if (started && request.remote.has_launcher_of(Scheduler::kFlux))
+    end_session_with_flux_shell(get_host_tag(request));
   // Such launchers kill a command's descendants when it exits.
   const bool is_held = request.is_for_srun() || request.remote.is_login_held;
   if (std::vector<std::string> unresolved_paths; is_held && wait_for_children_or_job_end())

@@ -118,6 +118,8 @@ std::string explain_launcher_output(const std::string& output, const RemoteSetti
            "; install tgfs at that path on every host, give its path there with --remote-tgfs, or use "
            "--copy-programs";
   }
+  if (remote.has_launcher_of(Scheduler::kFlux) && absl::StrContains(output, "Access denied"))
+    return output + " (in another user's instance, `flux exec --jobid` needs Flux 0.84; use --launcher ssh)";
   if (absl::StrContains(output, "Permission denied (") ||
       absl::StrContains(output, "Host key verification")) {
     return output + " (ssh must log in without a prompt; pass options with --ssh-command)";

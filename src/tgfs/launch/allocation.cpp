@@ -61,6 +61,23 @@ Result<RunningJob> query_flux_job(const Allocation& allocation, Duration timeout
   return job;
 }
 
+// A job names its natural vnodes, which an administrator can have named differently from their MoMs' hosts.
+// Without an answer, the names stay.
+HostList resolve_vnodes(HostList vnodes, Duration timeout) {
+  const auto get_first_label = [](std::string_view name) { return name.substr(0, name.find('.')); };
+  Lines arguments = vnodes;
+  arguments.insert(arguments.begin(), "-v");
+  auto vnode = vnodes.end();
+  for (const std::string& text : run_query("pbsnodes", arguments, timeout).value_or(Lines())) {
+    std::string_view line = text;
+    if (!line.empty() && !absl::StrContains(text, " = ")) vnode = std::ranges::find(vnodes, text);
+    if (vnode == vnodes.end() || !consume_prefix(line, "Mom = ")) continue;
+    const std::string_view host = line.substr(0, line.find(','));
+    if (get_first_label(host) != get_first_label(*vnode)) *vnode = host;
+  }
+  return vnodes;
+}
+
 // PBS's task manager gives a task no standard input, so the launcher is ssh.
 Result<RunningJob> query_pbs_job(const Allocation& allocation, Duration timeout) {
   static const RE2 kUnknownJob("Unknown Job Id|Job has finished");
@@ -76,8 +93,12 @@ Result<RunningJob> query_pbs_job(const Allocation& allocation, Duration timeout)
   if (state.empty()) return make_lookup_error(allocation, *lines, kUnknownJob);
   if (state != "R") return make_state_error(allocation, state, absl::StrContains("EFX", state));
   RE2::GlobalReplace(&host_text, kSlots, "\n");
-  return parse_host_list(host_text).map(
-      [&](HostList hosts) { return RunningJob{.id = allocation.id, .hosts = std::move(hosts)}; });
+  return parse_host_list(host_text)
+      .and_then([&](HostList vnodes) {
+        return parse_host_list(
+            fmt::format("{}", fmt::join(resolve_vnodes(std::move(vnodes), timeout), "\n")));
+      })
+      .map([&](HostList hosts) { return RunningJob{.id = allocation.id, .hosts = std::move(hosts)}; });
 }
 
 // The table form of `bjobs` truncates the host list. `blaunch` works only inside the job.

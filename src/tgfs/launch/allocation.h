@@ -35,10 +35,12 @@ struct RunningJob {
   HostList hosts;
   // The template of the scheduler's own launcher. Empty if it has none that forwards standard input.
   std::string launcher_command;
-  HostTargets targets;               // Empty if the launcher takes the hosts' names.
-  HostList finished_hosts;           // Pods that match, and have ended. They are not in `hosts`.
+  HostTargets targets;      // Empty if the launcher takes the hosts' names.
+  HostList finished_hosts;  // Pods that match, and have ended or are terminating. They are not in `hosts`.
   std::vector<HostList> components;  // As RemoteSettings::slurm_components. No host is in two.
   std::string start_time;            // Slurm: each run of a requeued job has another.
+  std::string client_command;        // If set, replaces that of the Allocation.
+  bool has_host_processes = false;   // As RemoteSettings::has_host_processes.
 };
 
 // Returns ENOENT if the job has ended or never existed, and another error unless it is running.

@@ -45,6 +45,8 @@ Result<Allocation> choose_allocation(const HostOptions& options, Duration timeou
 Status apply_running_job(const HostOptions& options, RunningJob job, LaunchPlan& plan) {
   RemoteSettings& remote = plan.remote;
   remote.allocation.id = job.id;
+  if (!job.client_command.empty()) remote.allocation.client_command = job.client_command;
+  remote.has_host_processes = job.has_host_processes;
   remote.slurm_components = job.components;
   if (options.launcher.empty() && options.launcher_command.empty() && !job.launcher_command.empty()) {
     remote.launcher_command = job.launcher_command;
@@ -54,7 +56,8 @@ Status apply_running_job(const HostOptions& options, RunningJob job, LaunchPlan&
   if (plan.hosts.empty()) {
     plan.hosts = job.hosts;
     if (!job.finished_hosts.empty())
-      print_diagnostic("leaving out the pods that have ended: " + fold_names(job.finished_hosts));
+      print_diagnostic("leaving out the pods that have ended or are terminating: " +
+                       fold_names(job.finished_hosts));
   }
   std::ranges::sort(job.hosts);
   HostList other_hosts = plan.hosts;

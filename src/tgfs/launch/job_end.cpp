@@ -9,6 +9,7 @@
 #include <map>
 #include <set>
 
+#include "base/common/child_process.h"
 #include "base/common/lines.h"
 #include "base/common/time.h"
 #include "provider/process/process.h"
@@ -101,6 +102,29 @@ bool wait_for_children_or_job_end() {
                  std::chrono::abs(terminate_time - continue_time) <= kMaxSignalGap;
   }
   return false;
+}
+
+void end_session_with_flux_shell(const std::string& tag) {
+  const auto shell = process::Process::open(getppid());
+  if (!shell || read_process_file(getppid(), "comm") != "flux-shell\n") return;
+  const std::string children = read_file("/proc/thread-self/children").value_or("");
+  if (fork_child({.has_own_session = true}) != 0) return;
+  prctl(PR_SET_NAME, "tgfs-job-end");
+  std::signal(SIGTERM, SIG_DFL);
+  const FileDescriptor null_device(open("/dev/null", O_RDWR | O_CLOEXEC));
+  for (const int stream : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) dup2(null_device.get(), stream);
+  std::vector<process::ProcessPointer> reapers;
+  for (const std::string_view field : split_fields(children, ' ')) {
+    if (const auto reaper = process::Process::open(static_cast<pid_t>(parse_leading_number(field))))
+      reapers.push_back(*reaper);
+  }
+  const auto is_running = [](const process::ProcessPointer& process) {
+    return process->read_stat().map(&process::ProcessStat::is_zombie) == false;
+  };
+  while (is_running(*shell) && std::ranges::any_of(reapers, is_running)) nanosleep(&kPollInterval, nullptr);
+  if (std::vector<std::string> unresolved_paths; !is_running(*shell))
+    std::ignore = end_session_on_host(tag, StopPolicy::kResumeProven, unresolved_paths);
+  _exit(EXIT_SUCCESS);
 }
 
 }  // namespace tgfs

@@ -26,6 +26,22 @@ bool is_ready(const json& pod) {
   });
 }
 
+// A deleted pod stays `Running` and ready during its grace period.
+bool is_terminating(const json& pod) { return !find_json_text(pod, "/metadata/deletionTimestamp").empty(); }
+
+bool has_ended(const json& pod) {
+  const std::string phase = find_json_text(pod, "/status/phase");
+  return phase == "Succeeded" || phase == "Failed";
+}
+
+// A command that has a namespace, or an empty `name`, stays as it is.
+std::string pin_namespace(const std::string& command, const std::string& name) {
+  static const RE2 kNamespaceOption(R"(\s(-n|--namespace))");
+  return name.empty() || RE2::PartialMatch(command, kNamespaceOption)
+             ? command
+             : command + " --namespace=" + quote_for_shell(name);
+}
+
 // kubectl's own last resort, the first container, can be a proxy that shows no process of the job.
 Result<std::string> choose_container(const json& pod) {
   std::vector<std::string> names;
@@ -49,17 +65,12 @@ Result<std::string> pin_kubectl_command(const std::string& kubectl_command, cons
   std::string command = pin_variable("KUBECONFIG", kubectl_command);
   const auto lines = run_query(command, {"config", "view", "--minify", "--output=json"}, timeout);
   if (!lines) return forward_error(lines);
-  // Inside a pod, kubectl has no context, and uses the pod's cluster and namespace.
+  // Inside a pod, kubectl needs no context, and without a namespace it uses the pod's.
   const json configuration = parse_json_output(*lines);
   const std::string context = find_json_text(configuration, "/contexts/0/name");
-  std::string name = namespace_name;
   if (!context.empty()) command += " --context=" + quote_for_shell(context);
-  static const RE2 kNamespaceOption(R"(\s(-n|--namespace))");
-  if (name.empty() && !context.empty() && !RE2::PartialMatch(kubectl_command, kNamespaceOption)) {
-    name = find_json_text(configuration, "/contexts/0/context/namespace");
-    if (name.empty()) name = "default";
-  }
-  return name.empty() ? command : command + " --namespace=" + quote_for_shell(name);
+  if (!namespace_name.empty()) return command + " --namespace=" + quote_for_shell(namespace_name);
+  return pin_namespace(command, find_json_text(configuration, "/contexts/0/context/namespace"));
 }
 
 Result<RunningJob> query_pods(const Allocation& allocation, Duration timeout) {
@@ -76,10 +87,15 @@ Result<RunningJob> query_pods(const Allocation& allocation, Duration timeout) {
                         [&](const json& pod) { return get_phase(pod) == "Running"; });
   std::stable_partition(pods.begin(), pods.end(), is_ready);
   RunningJob job{.id = allocation.id,
-                 .launcher_command = allocation.client_command + " exec --stdin {host} --"};
+                 .client_command =
+                     pin_namespace(allocation.client_command, find_json_text(pods, "/0/metadata/namespace"))};
+  job.launcher_command = job.client_command + " exec --stdin {host} --";
+  // A job that hangs in its termination has only such pods.
+  const bool has_lasting_pod =
+      std::ranges::any_of(pods, [](const json& pod) { return !has_ended(pod) && !is_terminating(pod); });
   for (const json& pod : pods) {
     const std::string name = find_json_text(pod, "/metadata/name");
-    if (get_phase(pod) == "Succeeded" || get_phase(pod) == "Failed") {
+    if (has_ended(pod) || (has_lasting_pod && is_terminating(pod))) {
       job.finished_hosts.push_back(name);
       continue;
     }
@@ -87,6 +103,7 @@ Result<RunningJob> query_pods(const Allocation& allocation, Duration timeout) {
         allocation.container.empty() ? choose_container(pod) : allocation.container;
     if (!container) return forward_error(container);
     job.hosts.push_back(name);
+    job.has_host_processes |= find_json_value(pod, "/spec/hostPID") == true;
     job.targets.emplace_back(
         name, fmt::format("{} --container={}", quote_for_shell(name), quote_for_shell(*container)));
   }

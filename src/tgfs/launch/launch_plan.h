@@ -55,18 +55,23 @@ struct RemoteSettings {
   HostTargets targets;
   // The launcher may end a command's descendants with it, so both stay as long as the daemons.
   bool is_login_held = false;
-  Allocation allocation;  // Without one, srun makes a new allocation.
+  bool has_host_processes = false;  // Some pods have `hostPID`, so two addresses can have the same processes.
+  Allocation allocation;            // Without one, srun makes a new allocation.
   // Empty unless the Slurm job is heterogeneous. Then the hosts of each component, by its number.
   std::vector<std::vector<std::string>> slurm_components;
 
   bool has_allocation() const { return allocation.scheduler != Scheduler::kNone; }
   std::string get_slurm_job() const { return allocation.scheduler == Scheduler::kSlurm ? allocation.id : ""; }
+  // Whether `launcher_command` is that of `scheduler`.
+  bool has_launcher_of(Scheduler scheduler) const {
+    return allocation.scheduler == scheduler && !launcher_command.empty() && !has_launcher_option;
+  }
   // Whether agents log in to further hosts.
   bool has_login_tree() const { return launcher_command.empty() && !tgfs_path.empty(); }
 
   bool operator==(const RemoteSettings&) const = default;
   TGFS_FIELDS(tgfs_path, ssh_command, launcher_command, has_launcher_option, targets, is_login_held,
-              allocation, slurm_components)
+              has_host_processes, allocation, slurm_components)
 };
 
 // A front end on another host, or in another directory.

@@ -278,12 +278,19 @@ std::vector<std::string> build_login_arguments(const RemoteSettings& remote, con
     for (const std::string& word : command) line += ' ' + quote_for_shell(word);
     return build_shell_arguments(remote::add_ssh_options(remote.ssh_command, kind), {host, line});
   }
+  // As rsh, blaunch passes the words to a shell.
+  static const RE2 kPlainWord(R"([\w./+=:-]+)");
+  std::vector<std::string> words = command;
+  for (std::string& word : words) {
+    if (remote.has_launcher_of(Scheduler::kLsf) && !RE2::FullMatch(word, kPlainWord))
+      word = quote_for_shell(word);
+  }
   // The name of a host has no character that is special to a shell.
   const auto target = std::ranges::find(remote.targets, host, &HostTargets::value_type::first);
   return build_shell_arguments(
       absl::StrReplaceAll(remote.launcher_command,
                           {{"{host}", target == remote.targets.end() ? host : target->second}}),
-      command);
+      words);
 }
 
 }  // namespace tgfs

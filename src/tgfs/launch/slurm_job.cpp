@@ -95,8 +95,9 @@ Result<std::string> query_job_state(const std::string& job) {
 AllocationState query_slurm_allocation_state(const std::string& job) {
   // A requeue ends the run.
   static const RE2 kEndedState(
-      "BOOT_FAIL|CANCELLED|COMPLETED|COMPLETING|DEADLINE|FAILED|NODE_FAIL|OUT_OF_MEMORY|PENDING|PREEMPTED|"
-      "REQUEUE.*|RESV_DEL_HOLD|REVOKED|SPECIAL_EXIT|TIMEOUT");
+      "BOOT_FAIL|CANCELLED|COMPLETED|COMPLETING|DEADLINE|EXPEDITING|FAILED|NODE_FAIL|OUT_OF_MEMORY|PENDING|"
+      "PREEMPTED|"
+      "REQUEUE.*|RESV_DEL_HOLD|REVOKED|SPECIAL_EXIT|STAGE_OUT|TIMEOUT");
   const auto state = query_job_state(job);
   if (!state) return state.error().code == ENOENT ? AllocationState::kEnded : AllocationState::kActive;
   if (state == "SUSPENDED" || state == "STOPPED") return AllocationState::kSuspended;

@@ -56,7 +56,8 @@ SlurmRun query_slurm_run(const std::string& job) {
   const auto state = run.error().code == EINVAL ? query_job_state(job) : forward_error(run);
   if (!state) return {job, state.error().code == ENOENT ? kEnded : kUnknown};
   if (RE2::FullMatch(*state, *final_state)) return {job, kEnded};
-  if (*state == "PENDING" || *state == "SPECIAL_EXIT" || state->starts_with("REQUEUE"))
+  if (*state == "PENDING" || *state == "SPECIAL_EXIT" || *state == "EXPEDITING" ||
+      state->starts_with("REQUEUE"))
     return {job, kPending};
   return {job, *state == "SUSPENDED" || *state == "STOPPED" ? kSuspended : kChanging};
 }

@@ -18,13 +18,14 @@ cd /run/cluster
 echo "$KUBECONFIG $*" >>kubectl_calls
 while [[ $1 == --* ]]; do shift; done
 case $1 in
-  config) echo '{"contexts": [{"name": "lab", "context": {"namespace": "team"}}]}' ;;
+  config) cat kubeconfig.json ;;
   get) echo "Warning: this goes to standard error" >&2; cat pods.json ;;
   exec)
     grep -q "\\"$3\\"" pods.json || { echo "Error from server (NotFound): pods \\"$3\\" not found"; exit 1; }
     [[ -e roots/$3/bin/sh ]] || { echo 'exec: "sh": executable file not found in $PATH'; exit 1; }
     . "./environment.$3"
-    exec nsenter --mount --net --pid --uts --target "$(<"pids/$3")" /usr/sbin/chroot "$PWD/roots/$3" "${@:6}"
+    exec nsenter --mount --net --pid --uts --target "$(<"pids/$3")" $ENTER_NETWORK \\
+      /usr/sbin/chroot "$PWD/roots/$3" "${@:6}"
 esac
 """
 
@@ -58,7 +59,11 @@ class MockCluster:
         script = f"cd {SHARED_DIRECTORY}/roots/{host} && {script}"
         return self.network.run_command("sh", "-c", script, host=host, as_root=True).stdout
 
-    def set_pods(self, *pods):
+    def set_pods(self, *pods, context_namespace="team"):
+        context = {"namespace": context_namespace} if context_namespace else {}
+        self.network.write_file(
+            "kubeconfig.json", json.dumps({"contexts": [{"name": "lab", "context": context}]})
+        )
         self.network.write_file("pods.json", json.dumps({"items": pods}, indent=4))
         self.network.write_file("kubectl_calls", "")
 
@@ -113,10 +118,45 @@ def test_unusable_pods_are_named_with_their_remedy(cluster):
         errors = cluster.start_session(expected_status=3).stderr
     finally:
         cluster.run_in_root("n001", "umount scratch && mount -o remount,rw scratch")
-    assert "leaving out the pods that have ended: cn6" in errors
+    assert "leaving out the pods that have ended or are terminating: cn6" in errors
     assert "n001: cannot copy the programs to /scratch/tgfs-programs-" in errors
     assert "No space left on device" in errors
     assert "without a shell, tgfs must be in the image" in errors
+    assert cluster.get_responding_nodes() == {"n1"}
+
+
+def test_context_without_a_namespace_leaves_the_choice_to_kubectl(cluster):
+    pod = make_pod("n1")
+    pod["metadata"]["namespace"] = "notebooks"
+    cluster.set_pods(pod, context_namespace=None)
+    cluster.start_session()
+    _, listing, *logins = cluster.list_calls()
+    assert "--namespace" not in listing
+    assert {call.split()[2] for call in logins} == {"--namespace=notebooks"}
+
+
+@pytest.mark.parametrize(("other_pods", "expected_node"), [([make_pod("n01")], "n01"), ([], "n1")])
+def test_terminating_pod_is_left_out_unless_no_other_runs(cluster, other_pods, expected_node):
+    pod = make_pod("n1")
+    pod["metadata"]["deletionTimestamp"] = "2026-01-01T00:00:00Z"
+    cluster.set_pods(pod, *other_pods)
+    assert f"front_end: {expected_node}:" in cluster.start_session().stdout
+    assert cluster.get_responding_nodes() == {expected_node}
+
+
+def test_pods_that_share_the_processes_of_their_host_count_once(cluster):
+    network = cluster.network
+    network.write_file("pids/twin", network.get_path("pids/n1").read_text())
+    network.get_path("roots/twin").symlink_to("n1")
+    network.write_file(
+        "environment.twin",
+        "ENTER_NETWORK='nsenter --net=/proc/self/fd/9'\nexec 9</proc/$(<pids/cn6)/ns/net\n",
+    )
+    pods = [make_pod("n1"), make_pod("twin")]
+    for pod in pods:
+        pod["spec"]["hostPID"] = True
+    cluster.set_pods(*pods)
+    assert "twin: the same host as n1" in cluster.start_session().stderr
     assert cluster.get_responding_nodes() == {"n1"}
 
 

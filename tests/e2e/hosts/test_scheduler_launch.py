@@ -22,6 +22,21 @@ hosts=(cn6 cn5 n1)
 # Standard output appears only at the end.
 echo "$(ssh "${hosts[${4#--rank=}]}" "$(printf '%q ' "${@:5}")")"
 """
+# The command is a child of the job's shell, which outlives it.
+FLUX_WITH_SHELL = """#!/bin/bash
+[[ $1 == jobs ]] && exec cat /run/cluster/job_state
+[[ -e /run/cluster/is_old_flux ]] && { echo 'flux-exec: Error: rank 0: sh: Access denied' >&2; exit 1; }
+exec ssh cn5 "exec /run/cluster/flux-shell $(printf '%q ' "${@:5}")"
+"""
+FLUX_SHELL = """#!/bin/bash
+"$@"
+exec <&- >&- 2>&-
+while [[ ! -e /run/cluster/has_job_ended ]]; do sleep 0.1; done
+"""
+PBS_NODES = """#!/bin/sh
+[ "$*" = '-v cn5 rack1-slot2' ] || exit 1
+printf '%s\\n' cn5 '     Mom = cn5.cluster.test' '     state = job-busy' '' rack1-slot2 '     Mom = n01'
+"""
 
 
 def write_query_mock(network, name, output):
@@ -53,6 +68,49 @@ def test_flux_job_addresses_each_node_by_its_index(network):
     assert sorted(call.split()[4] for call in calls if " exec --jobid" in call) == [
         f"--rank={index}" for index in (0, 1, 1, 2)
     ]
+
+
+@pytest.mark.parametrize("event", ["down", "job_end"])
+def test_daemons_do_not_outlive_the_shell_of_a_flux_job(network, event):
+    network.write_file("flux", FLUX_WITH_SHELL, 0o755)
+    network.write_file("flux-shell", FLUX_SHELL, 0o755)
+    network.write_file("job_state", "job|1234|RUN|1|cn5\n")
+    network.get_path("has_job_ended").unlink(missing_ok=True)
+    network.run_command(WITH_MOCKS, "tgfs", "up", "--flux-job", "1234")
+    assert network.get_responding_nodes() == {"cn5"}
+    if event == "down":
+        network.run_command(WITH_MOCKS, "tgfs", "down")
+    else:
+        network.write_file("has_job_ended", "")
+    command = ["pgrep", "--runstates=D,R,S,T", "^tgfs"]
+    wait_until(lambda: not network.run_command(*command, host="cn5", expected_status=None).stdout)
+    network.write_file("has_job_ended", "")
+    network.write_file("job_state", "job|1234|INACTIVE||\n")
+    network.run_command(WITH_MOCKS, "tgfs", "down", expected_status=None)
+
+
+def test_refusal_of_an_old_flux_shell_names_the_remedy(network):
+    network.write_file("flux", FLUX_WITH_SHELL, 0o755)
+    network.write_file("job_state", "job|1234|RUN|1|cn5\n")
+    network.write_file("is_old_flux", "")
+    errors = network.run_command(WITH_MOCKS, "tgfs", "up", "--flux-job", "1234", expected_status=1).stderr
+    network.get_path("is_old_flux").unlink()
+    assert "--launcher ssh" in errors
+
+
+def test_pbs_vnode_stands_for_the_host_of_its_mom(network):
+    write_query_mock(network, "qstat", format_pbs_job("R").replace("n01", "rack1-slot2"))
+    network.write_file("pbsnodes", PBS_NODES, 0o755)
+    network.run_command(WITH_MOCKS, "tgfs", "up", "--pbs-job", "7")
+    assert network.get_responding_nodes() == {"cn5", "n01"}
+
+
+def test_blaunch_gets_a_path_with_shell_characters(network):
+    write_query_mock(network, "bjobs", format_lsf_job(STAT="RUN", EXEC_HOST="cn5"))
+    network.write_file("blaunch", CLEANING_LOGIN, 0o755)
+    path = network.write_file("my $tgfs", f'#!/bin/sh\nexec {SHARED_DIRECTORY}/bin/tgfs "$@"\n', 0o755)
+    network.run_command(WITH_MOCKS, "LSB_JOBID=9", "tgfs", "up", "--lsf-job", "9", "--remote-tgfs", path)
+    assert network.get_responding_nodes() == {"cn5"}
 
 
 def test_pbs_job_starts_through_ssh(network):
@@ -101,6 +159,23 @@ def test_end_of_the_job_lets_down_finish(network):
     network.write_file("job_state", "qstat: 7.head Job has finished, use -x or -H\n")
     network.run_command(WITH_MOCKS, "tgfs", "down", expected_status=3)
     assert not network.get_path("home/session/key").exists()
+
+
+@pytest.mark.parametrize(
+    ("state", "is_kept"), [("SIGNALING", True), ("STAGE_OUT", False), ("EXPEDITING", False)]
+)
+def test_state_after_the_run_of_a_slurm_job_lets_down_finish(network, state, is_kept):
+    write_query_mock(network, "squeue", "job|7|RUNNING|cn5|7|100\n")
+    login = network.write_file("job_ssh", '#!/bin/sh\nexec ssh "$@"\n', 0o755)
+    network.run_command(
+        WITH_MOCKS, "tgfs", "up", "--slurm-job", "7", "--launcher", "ssh", "--ssh-command", login
+    )
+    network.run_command("kill", "-KILL", network.get_daemons()["cn5"]["pid"], host="cn5")
+    network.write_file("job_ssh", "#!/bin/sh\necho Access denied\n", 0o755)
+    network.write_file("job_state", f"job|7|{state}|cn5|7|100\n")
+    network.run_command(WITH_MOCKS, "tgfs", "down", expected_status=3)
+    assert network.get_path("home/session/key").exists() == is_kept
+    network.write_file("job_ssh", '#!/bin/sh\nexec ssh "$@"\n', 0o755)
 
 
 def test_launcher_command_that_ends_descendants_keeps_the_daemons_and_the_fan_out(network):
