@@ -80,15 +80,17 @@ std::string_view take_word(std::string_view& text) {
   return word;
 }
 
-// `break LOCATION [TIME [NAME]]` or `clear [LOCATION [NAME]]`
+// `break LOCATION [TIME [NAME [LIFETIME]]]` or `clear [LOCATION [NAME]]`
 Result<ControlCommand> parse_breakpoint_command(Kind kind, std::string_view line,
                                                 std::string_view arguments) {
   ControlCommand command{.kind = kind, .line = line, .location = take_word(arguments)};
   const std::string_view duration = kind == Kind::kBreak ? take_word(arguments) : "";
   command.lease_name = take_word(arguments);
+  const std::string_view lifetime = kind == Kind::kBreak ? take_word(arguments) : "";
   if (!arguments.empty() || (kind == Kind::kBreak && command.location.empty())) {
-    return make_error(EINVAL,
-                      "expected `break LOCATION [TIME [NAME]]` or `clear [LOCATION [NAME]]`, got {:?}", line);
+    return make_error(
+        EINVAL, "expected `break LOCATION [TIME [NAME [LIFETIME]]]` or `clear [LOCATION [NAME]]`, got {:?}",
+        line);
   }
   if (command.location.size() > kMaxLocationBytes) {
     return make_error(EINVAL, "a location has at most {} bytes, got {}", kMaxLocationBytes,
@@ -100,8 +102,14 @@ Result<ControlCommand> parse_breakpoint_command(Kind kind, std::string_view line
                       kCrashLocation, command.location);
   }
   return (duration.empty() ? kDefaultHoldDuration : parse_duration(duration))
-      .map([&](Duration hold_duration) {
+      .and_then([&](Duration hold_duration) {
         command.lease_duration = hold_duration;
+        return lifetime.empty() ? Duration() : parse_duration(lifetime);
+      })
+      .and_then([&](Duration breakpoint_lifetime) -> Result<ControlCommand> {
+        if (!lifetime.empty() && breakpoint_lifetime == Duration())
+          return make_error(EINVAL, "the LIFETIME of a breakpoint must be positive, got {:?}", lifetime);
+        command.breakpoint_lifetime = breakpoint_lifetime;
         return command;
       });
 }

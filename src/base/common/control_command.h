@@ -33,6 +33,7 @@ struct ControlCommand {
   Duration lease_duration{};    // For kStopFor, kRenew and kBreak.
   std::string_view lease_name;  // Optional for those, kRelease and kClear.
   std::string_view location;    // For kBreak. Optional for kClear.
+  Duration breakpoint_lifetime{};  // Optional for kBreak.
 };
 
 // Parses one command. Returns EINVAL with the cause.

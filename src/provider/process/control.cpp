@@ -60,6 +60,20 @@ Status check_signal_is_deliverable(const Process& process, int signal_number) {
   return {};
 }
 
+// A debugger reports a SIGSTOP and keeps the process stopped, whatever follows. At the end of its commands,
+// it kills a process that it has started. strace passes the stop on, and only the name tells the two apart.
+Status check_not_started_by_debugger(const Process& process) {
+  const pid_t tracer_id = read_thread_status(process, process.get_pid()).value_or(ThreadStatus()).tracer_id;
+  if (tracer_id == 0 || tracer_id != process.read_stat().value_or(ProcessStat()).parent_pid) return {};
+  const std::string name(trim_text(read_file(fmt::format("/proc/{}/comm", tracer_id)).value_or("")));
+  if (name.find("gdb") == std::string::npos && !name.starts_with("lldb")) return {};
+  return make_error(
+      EPERM,
+      "the process runs below {}, which would not resume it after a SIGSTOP, and in batch mode would "
+      "kill it; interrupt it in the debugger, or read it without a stop",
+      name);
+}
+
 Status check_no_thread_waits_for_mount(const Process& process, uint64_t thread_count) {
   Status status;
   for (const pid_t thread_id : thread_count == 1 ? std::vector{process.get_pid()}
@@ -87,7 +101,9 @@ Status resume_process(const Process& process) {
 
 Status check_can_stop(const Process& process) {
   if (process.is_tgfs_daemon()) return make_daemon_error();
-  return check_signal_is_deliverable(process, SIGSTOP);
+  return check_signal_is_deliverable(process, SIGSTOP).and_then([&] {
+    return check_not_started_by_debugger(process);
+  });
 }
 
 ProcessController::ProcessController(std::string node_name, StateHandler on_state)
@@ -165,7 +181,9 @@ Status ProcessController::hold_process(const Process& process, TrackedProcess& t
   const Result<StopState> lasting_state = read_lasting_stop_state(process);
   Status status = lasting_state.and_then([&](StopState state) {
     return check_signal_is_deliverable(process, SIGSTOP).and_then([&] {
-      return state == StopState::kRunning ? check_no_thread_waits_for_mount(process, thread_count) : Status();
+      if (state != StopState::kRunning) return Status();
+      return check_not_started_by_debugger(process).and_then(
+          [&] { return check_no_thread_waits_for_mount(process, thread_count); });
     });
   });
   // Before the signal, because this process may be paused right after it.

@@ -210,7 +210,7 @@ class ProcessFile : public ProcessEntry {
     if (Status status = check_rank(blocking, request.arrival_time); !status) return status;
     const Breakpoint breakpoint{std::string(command->location), std::string(command->lease_name),
                                 get_lease_owner(command->lease_name, request.lease_owner),
-                                command->lease_duration};
+                                command->lease_duration, command->breakpoint_lifetime};
     const auto set_breakpoint =
         [state = state_, process = process_, breakpoint,
          path = state_->controller.format_path(*process_, is_rank_ ? qualified_rank_.get() : nullptr)](

@@ -13,6 +13,7 @@
 #include "base/common/digest.h"
 #include "base/common/event_log.h"
 #include "provider/process/polling.h"
+#include "provider/process/stopped_wrappers.h"
 
 namespace tgfs::process {
 namespace {
@@ -36,11 +37,12 @@ struct StoredRow {
   uint32_t thread_id = 0;   // Has last got SIGSTOP.
   uint32_t sender_pid = 0;  // Has sent that signal.
   std::string path;
+  uint64_t confirmation_time = 0;
 
-  TGFS_FIELDS(phase, holders, thread_id, sender_pid, path)
+  TGFS_FIELDS(phase, holders, thread_id, sender_pid, path, confirmation_time)
 
   StopEntry get_entry() const {
-    StopEntry entry{phase};
+    StopEntry entry{.phase = phase, .confirmation_time = TimePoint(Duration(confirmation_time))};
     for (const auto& [session, server, owner, expiry] : holders)
       entry.holders.push_back({session, server, owner, TimePoint(Duration(expiry))});
     return entry;
@@ -48,6 +50,7 @@ struct StoredRow {
 
   void set_entry(const StopEntry& entry) {
     phase = entry.phase;
+    confirmation_time = entry.confirmation_time.time_since_epoch().count();
     holders.clear();
     for (const auto& [session, server, owner, expiry] : entry.holders)
       holders.push_back({session, server, owner, static_cast<uint64_t>(expiry.time_since_epoch().count())});
@@ -288,7 +291,7 @@ pid_t choose_thread(const Process& process, const StoredRow& row, const ThreadSt
 
 // SIGCONT also discards the other stop signals, which may have a handler.
 Status resume_process(const Process& process, uint64_t pending_signals) {
-  return process.send_signal(SIGCONT).map([&] {
+  return resume_with_wrappers(process).map([&] {
     for (const int number : {SIGTSTP, SIGTTIN, SIGTTOU}) {
       if ((pending_signals & get_signal_bit(number)) != 0) process.try_send_signal(number);
     }
@@ -351,6 +354,8 @@ Result<TableResult> apply_table_request(const Process& process, uint64_t key, co
       request.is_dry_run ? FileDescriptor() : lock_row(process, request.lock_deadline);
   if (!lock && !request.is_dry_run && errno == EMFILE) return make_system_error("cannot lock the stop table");
   const TimePoint lock_time = Clock::now();
+  if (request.is_applicable && !request.is_applicable())
+    return make_error(EAGAIN, "the state of the process has changed");
   auto file = RowFile::load(key);
   if (!file) return forward_error(file);
   RowCopies* const copies = request.read_state ? &RowCopies::get_instance() : nullptr;
@@ -370,23 +375,23 @@ Result<TableResult> apply_table_request(const Process& process, uint64_t key, co
   const TimePoint now = Clock::now();
   if (request.event.is_repeated && request.event.caller.expiry <= now)
     observation->has_uninterruptible_thread = has_uninterruptible_thread(process);
-  const TableResult result{
-      compute_stop_transition(previous_row.get_entry(), *observation, request.event, now),
-      previous_row.get_entry(),
-      observation->state,
-      observation->has_own_signal,
-      request.path.empty() ? previous_row.path : request.path,
-      request.is_dry_run ? encode_value(previous_row) : ""};
+  TableResult result{compute_stop_transition(previous_row.get_entry(), *observation, request.event, now),
+                     previous_row.get_entry(),
+                     observation->state,
+                     observation->has_own_signal,
+                     static_cast<pid_t>(previous_row.thread_id),
+                     request.path.empty() ? previous_row.path : request.path,
+                     request.is_dry_run ? encode_value(previous_row) : ""};
   if (request.is_dry_run) return result;
 
   StoredRow row = previous_row;
   row.set_entry(result.entry);
   row.path = result.path;
   if (result.signal == StopSignal::kStopThread) {
-    row.thread_id = choose_thread(process, previous_row, thread);
+    row.thread_id = result.signaled_thread_id =
+        request.hit_thread_id != 0 ? request.hit_thread_id : choose_thread(process, previous_row, thread);
     row.sender_pid = getpid();
   }
-  if (request.hit_thread_id != 0 && row.holders.size() == 1) row.thread_id = request.hit_thread_id;
   Status status;
   if (result.signal == StopSignal::kContinue && request.prepare_resume) request.prepare_resume();
   if (result.signal == StopSignal::kContinue) status = resume_process(process, thread.shared_pending_signals);

@@ -26,6 +26,7 @@ struct TableRequest {
   TimePoint lock_deadline = Clock::now() + kRowLockTimeout;
   bool is_dry_run = false;               // Takes no lock, and has no effect.
   pid_t hit_thread_id = 0;               // For kHit.
+  std::function<bool()> is_applicable;   // If set, runs with the lock. False fails the request with EAGAIN.
   std::function<void()> prepare_resume;  // If set, precedes a SIGCONT.
   std::function<void(const StopEntry&)>
       prepare_stop;  // If set, precedes a thread's SIGSTOP, with the saved row.
@@ -38,6 +39,7 @@ struct TableResult : StopTransition {
   StopEntry previous_entry;
   std::optional<StopState> state;  // Before the signal.
   bool has_own_signal = false;
+  pid_t signaled_thread_id = 0;  // Has last got SIGSTOP.
   std::string path;
   std::string row_copy;  // Only of a dry run.
 };

@@ -52,7 +52,12 @@ StopSignal confirm_stop(StopEntry& entry, const StopObservation& observation) {
     entry.phase = kMarking;
     return StopSignal::kStopThread;
   }
-  if (entry.phase == kMarking || observation.state == StopState::kStopped) entry.phase = kMarked;
+  // While a tracer delays the signal of a hit, a running thread can take that of another program.
+  if (observation.has_foreign_stop && observation.state == StopState::kStopping) {
+    entry.phase = kForeign;
+  } else if (entry.phase == kMarking || observation.state == StopState::kStopped) {
+    entry.phase = kMarked;
+  }
   return StopSignal::kNone;
 }
 
@@ -87,6 +92,25 @@ StopSignal hold_process(StopEntry& entry, const StopObservation& observation, co
     return StopSignal::kStopThread;
   }
   return confirm_stop(entry, observation);
+}
+
+// Returns whether the caller already had a lease.
+bool add_hit(StopEntry& entry, const StopObservation& observation, const StopEvent& event) {
+  // A later hit proves that the process has left the stop, although its signal can look like the marker.
+  if (entry.is_confirmed() && entry.confirmation_time < event.hit_time) entry = {};
+  // These holders have taken the hit for another program's stop.
+  if (!observation.has_own_signal) entry.phase = kSignaled;
+  StopHolder holder = event.caller;
+  const auto lease = std::ranges::find_if(entry.holders, [&](const StopHolder& other) {
+    return other.is_lease() && other.server == holder.server && other.owner == holder.owner;
+  });
+  const bool has_lease = lease != entry.holders.end();
+  if (has_lease) {
+    holder.expiry = std::max(holder.expiry, lease->expiry);
+    entry.holders.erase(lease);
+  }
+  add_holder(entry, holder);
+  return has_lease;
 }
 
 void end_session(StopTransition& transition, const StopObservation& observation, const StopEvent& event) {
@@ -137,13 +161,13 @@ TimePoint StopEntry::get_next_expiry(uint64_t server) const {
 StopTransition compute_stop_transition(StopEntry entry, const StopObservation& observation,
                                        const StopEvent& event, TimePoint now) {
   if (event.kind == Kind::kResume) return {.signal = StopSignal::kContinue};
-  // A hit proves that the process has left an earlier stop.
-  if (event.kind == Kind::kHit && entry.is_confirmed() && !observation.has_own_signal) entry = {};
+  const bool was_confirmed = entry.is_confirmed();
+  const bool joins_own_lease = event.kind == Kind::kHit && add_hit(entry, observation, event);
   if (!entry.holders.empty()) apply_observation(entry, observation, event.kind);
   const StopHolder caller = restart_lease(entry, observation, event, now);
-  if (event.kind == Kind::kHit) add_holder(entry, event.caller);
   const bool was_held = !entry.holders.empty();
-  StopTransition transition{.entry = std::move(entry), .caller_expiry = caller.expiry};
+  StopTransition transition{
+      .entry = std::move(entry), .caller_expiry = caller.expiry, .joins_own_lease = joins_own_lease};
   std::vector<StopHolder>& holders = transition.entry.holders;
   if (event.kind == Kind::kHold && event.caller.is_lease() && transition.entry.phase == kUnproven &&
       is_running(observation)) {
@@ -166,9 +190,14 @@ StopTransition compute_stop_transition(StopEntry entry, const StopObservation& o
   }
   if (event.kind == Kind::kPoll && !holders.empty())
     transition.signal = confirm_stop(transition.entry, observation);
+  // With the marker, no tracer can make the stop seem to have ended.
+  if (event.kind == Kind::kHit && !holders.empty())
+    transition.signal = confirm_stop(transition.entry, {.state = StopState::kStopping});
   if (event.kind == Kind::kEndSession) end_session(transition, observation, event);
   if (event.kind == Kind::kAdopt) adopt_holders(transition.entry, event);
 
+  if (transition.entry.is_confirmed() && (!was_confirmed || event.kind == Kind::kHold))
+    transition.entry.confirmation_time = now;
   if (!holders.empty()) return transition;
   if (was_held && transition.entry.phase != kForeign && !observation.has_foreign_stop)
     transition.signal = StopSignal::kContinue;

@@ -27,6 +27,7 @@ enum class StopPhase : uint8_t {
 struct StopEntry {
   StopPhase phase = StopPhase::kSignaled;
   std::vector<StopHolder> holders;
+  TimePoint confirmation_time;  // Of the stop, or of the last holder that has joined it.
 
   bool is_confirmed() const { return phase != StopPhase::kSignaled && phase != StopPhase::kMarking; }
   // Of the leases of the node server with the incarnation `server`, or kNever.
@@ -48,7 +49,7 @@ struct StopObservation {
 struct StopEvent {
   enum class Kind : uint8_t {
     kHold,  // `stop` or `stop_for`. Idempotent, and repeated until the entry is confirmed.
-    kHit,   // A breakpoint has sent the stop signal.
+    kHit,   // A thread is in the stop of its hit. Idempotent within one stop.
     kRenew,
     kRelease,
     kResume,
@@ -66,6 +67,7 @@ struct StopEvent {
   // For a kHold with a lease, whose time restarts until the stop is confirmed.
   Duration lease_duration{};
   bool is_repeated = false;  // `caller.expiry` is then the `caller_expiry` of the previous transition.
+  TimePoint hit_time;
 };
 
 // A stop signal is sent after the new entry is saved, and SIGCONT before, so that a crash between the two
@@ -83,6 +85,7 @@ struct StopTransition {
   Status status;                     // The entry and the signal apply even after an error.
   bool is_unresolved = false;        // kEndSession has kept the session's holder of an unproven stop.
   TimePoint caller_expiry = kNever;  // After kHold.
+  bool joins_own_lease = false;      // kHit has found the lease of another thread's hit.
 };
 
 StopTransition compute_stop_transition(StopEntry entry, const StopObservation& observation,

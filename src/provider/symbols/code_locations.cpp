@@ -4,6 +4,7 @@
 #include <dwarf.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <set>
 
@@ -120,13 +121,38 @@ bool uses_source_file(Dwarf_Die unit, std::string_view path) {
   return false;
 }
 
+struct LineStart {
+  int column = 0;
+  uint64_t address = 0;
+};
+
+// `starts` are those of one line in one function or inlined call, in the order of their addresses. Without
+// optimization, each statement has one copy. GCC gives all copies of a statement its column.
+void add_first_statement(Dwarf_Die unit, bool describes_calls, std::span<const LineStart> starts,
+                         CodeLocations& locations) {
+  Dwarf_Attribute attribute{};
+  const char* text = dwarf_formstring(dwarf_attr_integrate(&unit, DW_AT_producer, &attribute));
+  const std::string_view producer = text != nullptr ? text : "";
+  const bool is_gcc = producer.starts_with("GNU");
+  const size_t option = producer.rfind(" -O");
+  const bool is_optimized =
+      is_gcc ? option != producer.npos && !producer.substr(option).starts_with(" -O0") : describes_calls;
+  const int first_column = std::ranges::min(starts, {}, &LineStart::column).column;
+  for (const LineStart& start : is_optimized ? starts : starts.first(1)) {
+    if ((!is_gcc || !is_optimized || start.column == first_column) &&
+        locations.addresses.size() < kMaxAddressCount)
+      locations.addresses.push_back(start.address);
+  }
+}
+
 void add_line_addresses(DebugUnits& units, Dwarf_Die unit, std::string_view path, uint64_t line_number,
                         CodeLocations& locations) {
   Dwarf_Lines* lines = nullptr;
   size_t line_count = 0;
   if (dwarf_getsrclines(&unit, &lines, &line_count) != 0) return;
   const LineRows& rows = units.get_line_rows(unit);
-  std::set<const void*> functions;
+  std::map<const void*, std::vector<LineStart>> starts;  // By function or inlined call.
+  bool describes_calls = false;                          // Clang does so only with optimization.
   for (size_t index = 0; index < line_count; ++index) {  // In the order of their addresses.
     Dwarf_Line* line = dwarf_onesrcline(lines, index);
     int number = 0;
@@ -153,10 +179,15 @@ void add_line_addresses(DebugUnits& units, Dwarf_Die unit, std::string_view path
     const void* function = nullptr;
     for (Dwarf_Die& scope : find_scopes(unit, rows, address)) {
       if (dwarf_tag(&scope) != DW_TAG_lexical_block) function = scope.addr;
+      describes_calls |= dwarf_hasattr(&scope, DW_AT_call_all_calls) != 0 ||
+                         dwarf_hasattr(&scope, DW_AT_GNU_all_call_sites) != 0;
     }
-    if (functions.insert(function).second && locations.addresses.size() < kMaxAddressCount)
-      locations.addresses.push_back(address);
+    int column = 0;
+    dwarf_linecol(line, &column);
+    starts[function].push_back({column, address});
   }
+  for (const auto& [function, function_starts] : starts)
+    add_first_statement(unit, describes_calls, function_starts, locations);
 }
 
 std::string find_line(DebugUnits& units, std::string_view location) {
@@ -180,8 +211,12 @@ std::string find_line(DebugUnits& units, std::string_view location) {
 }  // namespace
 
 bool is_function_symbol(std::string_view symbol, std::string_view name) {
-  // A compiler's clone is an entry, but a part that it has split off is not.
-  if (symbol.find(".cold") != std::string_view::npos || symbol.find(".part.") != std::string_view::npos)
+  // A compiler's clone is an entry, but a part that it has split off is not: a cold path, a parallel region,
+  // the body of a coroutine, or the resolver of a function with several versions.
+  constexpr std::array kPartSuffixes{".cold",  ".part.",   "._omp_",  ".omp_",    "._loopfn", ".extracted",
+                                     ".actor", ".destroy", ".resume", ".cleanup", ".resolver"};
+  if (std::ranges::any_of(kPartSuffixes,
+                          [&](const char* suffix) { return symbol.find(suffix) != symbol.npos; }))
     return false;
   symbol = symbol.substr(0, symbol.find_first_of(".@"));
   // Fortran appends an underscore.

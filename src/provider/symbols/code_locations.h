@@ -23,7 +23,8 @@ bool is_source_line(std::string_view location);
 LoadedTable load_function_address_table(DebugFileSearch& search);
 LoadedTable load_line_address_table(DebugFileSearch& search);
 
-// Returns nothing if the answer is missing. A line has its first address in each function and inlined call.
+// Returns nothing if the answer is missing. In each function and inlined call, a line has the address of each
+// copy of its first statement.
 std::optional<CodeLocations> find_code_locations(QueryContext& queries, const unwind::LoadedFilePointer& file,
                                                  std::string_view location, bool is_optional);
 

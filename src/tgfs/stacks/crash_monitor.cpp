@@ -1,14 +1,11 @@
 #include "tgfs/stacks/crash_monitor.h"
 
-#include <sys/mman.h>
-
 #include <atomic>
 #include <set>
 #include <thread>
 
-#include "base/common/control_command.h"
-#include "base/common/lines.h"
 #include "tgfs/command/command.h"
+#include "tgfs/stacks/crash_breakpoints.h"
 #include "tgfs/stacks/crash_report.h"
 #include "tgfs/stacks/job_observer.h"
 #include "tgfs/stacks/sampling.h"
@@ -18,8 +15,7 @@ namespace tgfs::stacks {
 struct CrashMonitor::SharedState {
   const std::string session_directory;
   const CrashOptions options;
-  const std::string lease_name =
-      fmt::format("watch-{}-{}", getpid(), Clock::now().time_since_epoch().count());
+  CrashBreakpoints breakpoints;  // With `options.holds_crashes`. Its selections are those of `jobs`.
 
   std::mutex mutex;  // Guards the members below.
   std::condition_variable changed;
@@ -36,8 +32,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A rank stays held this long if the watch is suspended, or killed with its cleanup process.
-constexpr std::string_view kHoldDuration = "60s";
 // Of the search for new ranks and libraries, and of the sample that is kept for a rank that cannot be held.
 constexpr Duration kRefreshInterval = 10s;
 // Ranks start, and load their libraries, within about this time of the first.
@@ -46,27 +40,10 @@ constexpr Duration kMaxStartWait = 3s;
 constexpr Duration kStartPollInterval = 100ms;
 constexpr Duration kMaxExitDelay = 3s;
 // The errors of `break` that last.
-constexpr std::array<std::string_view, 5> kRefusals{"EACCES", "EOPNOTSUPP", "ENOSPC", "EMFILE", "EINVAL"};
+constexpr std::array<std::string_view, 7> kRefusals{"EACCES", "EPERM",  "ENOMEM", "EOPNOTSUPP",
+                                                    "ENOSPC", "EMFILE", "EINVAL"};
 
 std::atomic<bool> has_started_thread = false;
-
-Result<tools::GroupReport> send_command(client::Session& session, std::string_view selection,
-                                        const std::string& command) {
-  auto file = session.open_file(fmt::format("{}:format=json/ctl", selection), O_RDWR);
-  return file.and_then(
-      [&](client::File& control) { return tools::write_and_parse_report(control, command); });
-}
-
-// A rank that is not held fails both commands.
-void end_holds(client::Session& session, std::string_view selection, const CrashMonitor::SharedState& state) {
-  std::ignore =
-      send_command(session, selection, fmt::format("clear {} {}", kCrashLocation, state.lease_name));
-  const Duration duration = state.options.hold_duration;
-  std::ignore = send_command(session, selection,
-                             duration == Duration()
-                                 ? "release " + state.lease_name
-                                 : fmt::format("renew {} {}", format_duration(duration), state.lease_name));
-}
 
 uint64_t count_members(const std::string& set) {
   uint64_t count = 0;
@@ -133,8 +110,7 @@ class JobEvents {
 
   void prepare_crash() {
     const auto report =
-        send_command(session_, options_.format_selection(options_.ranks),
-                     fmt::format("break {} {} {}", kCrashLocation, kHoldDuration, state_.lease_name));
+        state_.breakpoints.set_breakpoints(session_, options_.format_selection(options_.ranks));
     for (const tools::Problem& problem : report ? report->problems : std::vector<tools::Problem>()) {
       // MPI_Init installs the handlers of signals.
       const bool is_refusal =
@@ -219,6 +195,7 @@ void monitor_job(const std::shared_ptr<CrashMonitor::SharedState>& state, const 
   const std::lock_guard lock(state->mutex);
   --state->busy_thread_count;
   state->jobs.erase(options.job);
+  state->breakpoints.remove_selection(options.format_selection(options.ranks));
   state->has_last_job_failed = has_failed.value_or(state->has_last_job_failed);
   state->has_news |= has_ended;
   state->changed.notify_all();
@@ -235,41 +212,22 @@ CrashMonitor::~CrashMonitor() {
   std::unique_lock lock(state_->mutex);
   state_->is_closed = true;
   state_->changed.wait(lock, [this] { return state_->busy_thread_count == 0; });
-  const auto jobs = state_->jobs;
+  const Duration hold_duration = state_->report ? state_->options.hold_duration : Duration();
   lock.unlock();
-  for (const auto& [job, options] : jobs) {
-    if (state_->options.holds_crashes) end_holds(*session_, options.format_selection(options.ranks), *state_);
-  }
-  if (selections_) std::ignore = ftruncate(selections_.get(), 0);
+  state_->breakpoints.end_breakpoints(session_, hold_duration, state_->options.awaits_hold_end);
 }
 
 Status CrashMonitor::start_cleanup_process(client::Session& session) {
-  selections_.reset(memfd_create("selections", MFD_CLOEXEC));
-  if (!selections_) return make_system_error("memfd_create");
   session.share_with_children();  // The group of `--pids` ends with its connection.
-  const auto end_all_holds = [this] {
-    const std::string text = read_file(fmt::format("/proc/self/fd/{}", selections_.get())).value_or("");
-    std::set<std::string_view> selections;
-    for (const std::string_view line : split_fields(text, '\n')) selections.insert(line);
-    selections.erase("");
-    if (selections.empty()) return Status();
-    return client::Session::connect(state_->session_directory).map([&](client::Session&& own_session) {
-      for (const std::string_view selection : selections) end_holds(own_session, selection, *state_);
-    });
-  };
-  return CleanupProcess::start(end_all_holds).map([this](std::unique_ptr<CleanupProcess> cleanup) {
-    cleanup_ = std::move(cleanup);
-  });
+  return state_->breakpoints.start_cleanup_process(state_->session_directory);
 }
 
 void CrashMonitor::add_job(client::Session& session, const Options& options) {
   session_ = &session;
   const std::lock_guard lock(state_->mutex);
   if (!state_->jobs.try_emplace(options.job, options).second) return;
-  if (selections_) {
-    const std::string line = options.format_selection(options.ranks) + '\n';
-    std::ignore = ::write(selections_.get(), line.data(), line.size());
-  }
+  if (state_->options.holds_crashes)
+    state_->breakpoints.add_selection(options.format_selection(options.ranks));
   ++state_->busy_thread_count;
   has_started_thread = true;
   std::thread(monitor_job, state_, options).detach();

@@ -6,15 +6,15 @@
 #include <memory>
 #include <mutex>
 
-#include "tgfs/stacks/cleanup_process.h"
 #include "tgfs/stacks/options.h"
 #include "tgfs/stacks/report.h"
 
 namespace tgfs::stacks {
 
 struct CrashOptions {
-  bool holds_crashes = false;  // `--crash`
-  Duration hold_duration{};    // After the report.
+  bool holds_crashes = false;    // `--crash`
+  Duration hold_duration{};      // After the report.
+  bool awaits_hold_end = false;  // The session ends with the watch, and its holds with it.
 };
 
 // Such a thread may be blocked in a read, so the process must then exit without static destructors.
@@ -25,10 +25,11 @@ class CrashMonitor {
  public:
   CrashMonitor(std::string session_directory, CrashOptions options);
   CrashMonitor(const CrashMonitor&) = delete;
-  // Clears the breakpoints through `session` of `add_job`, and does not wait for a pending read.
+  // Ends the breakpoints and holds through `session` of `add_job`, and does not wait for a pending read.
   ~CrashMonitor();
 
-  // Starts a process that clears the breakpoints if this one is killed. Must precede `add_job`.
+  // Starts a process that renews the breakpoints, and clears them if this one is killed. Must precede
+  // `add_job`.
   Status start_cleanup_process(client::Session& session);
   // Does nothing while `options.job` is being monitored. `session` outlives this object.
   void add_job(client::Session& session, const Options& options);
@@ -45,8 +46,6 @@ class CrashMonitor {
  private:
   std::shared_ptr<SharedState> state_;
   client::Session* session_ = nullptr;
-  FileDescriptor selections_;  // For `cleanup_`: a line for each job that may have breakpoints.
-  std::unique_ptr<CleanupProcess> cleanup_;
 };
 
 }  // namespace tgfs::stacks

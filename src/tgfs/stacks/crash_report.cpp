@@ -20,7 +20,8 @@ Result<Report> read_stacks(client::Session& session, const Options& options) {
 // Returns the stack of the thread that is at a breakpoint of `@crash`, which need not be the main thread.
 std::optional<StackClass> read_held_stack(client::Session& session, Options options,
                                           const std::string& member) {
-  static const re2::LazyRE2 held_function{R"((__GI_)?(raise|gsignal|ompi_mpi_abort|P?MPI_Abort)\b.*)"};
+  static const re2::LazyRE2 held_function{
+      R"((__GI_)?(abort|raise|gsignal|tgfs_announce_fatal_signal|ompi_mpi_abort|P?MPI_Abort)\b.*)"};
   options.ranks = member;
   options.cut.clear();
   options.shows_threads = true;

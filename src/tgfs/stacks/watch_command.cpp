@@ -289,6 +289,7 @@ Result<ExitStatus> run_watch(const CommandContext& context, WatchOptions options
       [&](client::Session& session, const std::string& session_directory) {
         // The exit status matters also if the reader of an output has exited.
         std::signal(SIGPIPE, SIG_IGN);
+        options.crash.awaits_hold_end = session_directory != context.session_directory;
         const Status status = options.selects_group() ? select_group(session, options) : Status();
         return status.and_then([&] { return Watcher(session, session_directory, options).run(); });
       });

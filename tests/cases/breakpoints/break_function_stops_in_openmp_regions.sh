@@ -2,7 +2,6 @@
 # `break solve` holds the process at each call of `solve`. The function has OpenMP regions, which GCC compiles to
 # symbols such as `solve._omp_fn.0`. One call must give one `breakpoint` event, and a function with four regions must
 # not be refused for having five addresses.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 options=()
@@ -36,9 +35,9 @@ with tgfs.Session() as session, session.open("jobs/job/@0/events", timeout="1s")
             session.write("jobs/job/@0/ctl", "resume")
     print("hit_count:", hit_count)
     session.write("jobs/job/@0/ctl", "clear")'
-check_known_issue expect_status 0
+expect_status 0
 hit_output=$output
 run_tgfs write jobs/job/0/ctl break relax
 output+=$'\n'$hit_output
-check_known_issue expect_output '^hit_count: 1$'
-check_known_issue expect_status 0
+expect_output '^hit_count: 1$'
+expect_status 0

@@ -1,7 +1,6 @@
 #!/bin/bash
 # A rank unloads the plug-in that has the breakpoint `solve`, and loads one without such a function, which gets the same
 # address. No call of `solve` follows, so the rank must not be held, and `events` must have no `breakpoint solve`.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c first.so -g -shared -fPIC <<< 'int solve(void) { return 1; }'
@@ -27,9 +26,9 @@ wait_until test -e ready
 start_session
 tgfs events job > events.log 2>&1 &
 run_tgfs write jobs/job/0/ctl break solve
-check_known_issue expect_status 0
+expect_status 0
 touch may_replace
 poll_until 6 test -e has_called || true
 run_command bash -c 'cat events.log; tgfs read jobs/job/0/stack'
-check_known_issue reject_output 'breakpoint solve'
+reject_output 'breakpoint solve'
 test -e has_called

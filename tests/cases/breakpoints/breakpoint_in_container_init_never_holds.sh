@@ -2,7 +2,6 @@
 # A rank is PID 1 of its own PID namespace, as in a container. After an `ok` `break solve`, a call of `solve` must hold
 # it. A refusal of the command is accepted.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g << 'END'
@@ -21,5 +20,5 @@ run_tgfs write jobs/job/@0/ctl break solve
 touch may_call
 sleep 2
 run_tgfs read jobs/job/0/status
-[[ ! -e has_continued ]] || check_known_issue fail_case 'the rank has run through `solve` without a hold'
-check_known_issue expect_output '^state: stopped'
+[[ ! -e has_continued ]] || fail_case 'the rank has run through `solve` without a hold'
+expect_output '^state: stopped'

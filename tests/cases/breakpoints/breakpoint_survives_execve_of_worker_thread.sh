@@ -1,7 +1,6 @@
 #!/bin/bash
 # A worker thread of a rank with the breakpoint `solve` calls execve. Breakpoints end at execve, so the new program,
 # which has another function at that address, must not be held, and `events` must have no `breakpoint solve`.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 cat > source.c << 'END'
@@ -25,10 +24,10 @@ for attempt in 1 2 3 4 5; do
   wait_until tgfs read "jobs/$job_name/@0-3/status" > /dev/null 2>&1
   tgfs events "$job_name" > "$job_name.log" &
   run_tgfs write "jobs/$job_name/@0-3/ctl" break solve
-  check_known_issue expect_status 0
+  expect_status 0
   sleep 0.3
   touch may_restart
   sleep 2.5
   run_command bash -c "cat $job_name.log; tgfs stacks $job_name --format folded"
-  check_known_issue reject_output 'breakpoint solve'
+  reject_output 'breakpoint solve'
 done

@@ -1,7 +1,6 @@
 #!/bin/bash
 # `watch --crash` is killed together with its cleanup process, as by the end of its cgroup or host. A rank that aborts
 # 15 s later must die, and not be held for a minute without a watch.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 ulimit -c 0
@@ -23,4 +22,4 @@ kill -KILL "$watch_pid"
 sleep 15
 touch may_crash
 is_gone() { [[ ! -e /proc/$1 ]] || has_states Z "$1"; }
-poll_until 10 is_gone "${rank_pids[0]}" || check_known_issue fail_case "10 s after its abort, the rank has the state $(get_states "${rank_pids[0]}")"
+poll_until 10 is_gone "${rank_pids[0]}" || fail_case "10 s after its abort, the rank has the state $(get_states "${rank_pids[0]}")"

@@ -1,7 +1,6 @@
 #!/bin/bash
 # Two threads of a rank dereference a null pointer at once, as those of an OpenMP loop do. The rank has the handler of
 # libtgfs-crash.so, so `watch --crash` must hold it and save the stacks of the crash.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 ulimit -c 0
@@ -34,6 +33,6 @@ for attempt in 1 2 3 4 5; do
   wait_until tgfs read "jobs/$job_name/0/status" > /dev/null
   (sleep 2; touch may_crash) &
   run_tgfs watch --crash "$job_name"
-  check_known_issue expect_status 6
-  check_known_issue expect_output 'while it was held'
+  expect_status 6
+  expect_output 'while it was held'
 done

@@ -1,7 +1,6 @@
 #!/bin/bash
 # GCC compiles the body of a loop to a vector version and a scalar one, and this program runs only the second, 1,000
 # times a second. After an `ok` `break program.c:4`, that line must hold the rank. gdb sets both locations.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g "$( ((trigger)) && echo -O3 || echo -O1)" << 'END'
@@ -18,4 +17,4 @@ start_job 1 ./program
 start_session
 run_tgfs write jobs/job/@0/ctl break program.c:4
 ((exit_status == 0)) || exit 0
-poll_until 3 has_states T "${rank_pids[0]}" || check_known_issue fail_case 'the rank has run the line for 3 s without a hold'
+poll_until 3 has_states T "${rank_pids[0]}" || fail_case 'the rank has run the line for 3 s without a hold'

@@ -2,7 +2,6 @@
 # A worker thread calls `solve` once, under `break solve 1s`, and a `resume` follows 5 ms later, before tgfs has noticed
 # the hit. Two seconds later another program suspends the rank, as `scontrol suspend` does. That stop is no hit, and
 # tgfs must not end it.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 -fno-inline << 'END'
@@ -27,11 +26,11 @@ with tgfs.Session() as session:
     while open(f"/proc/{pid}/stat").read().split()[2] != "T": pass
     time.sleep(0.005 if trigger == "1" else 0.3)
     session.write(f"jobs/{job}/@0/ctl", "resume")' "$job_name" "${rank_pids[-1]}" "$trigger"
-  check_known_issue expect_status 0
+  expect_status 0
   tgfs events "$job_name" > events.log &
   sleep 2
   kill -STOP "${rank_pids[-1]}"
   sleep 3
-  check_known_issue expect_equal "state 3 s after the suspension, with the events <$(< events.log)>" T "$(get_states "${rank_pids[-1]}")"
+  expect_equal "state 3 s after the suspension, with the events <$(< events.log)>" T "$(get_states "${rank_pids[-1]}")"
   kill -KILL "${rank_pids[-1]}"
 done

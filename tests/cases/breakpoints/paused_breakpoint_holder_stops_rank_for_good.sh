@@ -1,7 +1,6 @@
 #!/bin/bash
 # The node server's helper tgfs-leases is paused, and a rank then hits `break solve 1s`. The hold must end after 1 s, as
 # that of `stop_for` does, or at least at `release`.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g << 'END'
@@ -19,4 +18,4 @@ for pid in $(cat "/proc/$(get_daemon_pid login)"/task/*/children); do
 done
 touch may_call
 poll_until 8 test -e has_continued || run_tgfs write jobs/job/0/ctl release
-poll_until 2 test -e has_continued || check_known_issue fail_case "10 s after the hit, the rank has the state $(get_states "${rank_pids[0]}"): $output"
+poll_until 2 test -e has_continued || fail_case "10 s after the hit, the rank has the state $(get_states "${rank_pids[0]}"): $output"

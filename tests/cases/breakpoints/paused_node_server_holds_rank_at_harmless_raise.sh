@@ -1,7 +1,6 @@
 #!/bin/bash
 # Under `watch --crash`, a healthy rank calls raise(SIGUSR1), which it handles, while the node server is paused. Only a
 # crash is held, and a paused node server keeps no thread stopped, so the rank must go on.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g << 'END'
@@ -24,4 +23,4 @@ tgfs watch --crash job > watch.log 2>&1 &
 sleep 3
 if ((trigger)); then kill -STOP "$node_server_pid"; fi
 touch may_raise
-poll_until 15 test -e has_continued || check_known_issue fail_case "15 s after the raise, the rank has the state $(get_states "${rank_pids[0]}")"
+poll_until 15 test -e has_continued || fail_case "15 s after the raise, the rank has the state $(get_states "${rank_pids[0]}")"

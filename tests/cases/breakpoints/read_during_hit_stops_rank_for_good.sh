@@ -3,7 +3,6 @@
 # a low priority and a busy core, which widens the race. Each hit is a lease, so `release` or its expiry must resume the
 # rank, and no read changes that.
 # exclusive: yes
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 -fno-inline << 'END'
@@ -62,4 +61,4 @@ for index in 1 2 3; do taskset -c "$cpu" sh -c 'while :; do :; done' & done
 start_job 1 ./program "$cpu"
 start_session
 output=$(python3 client.py "$( ((trigger)) && echo threads/1/variables || echo cmdline)" "${rank_pids[0]}" 2>&1)
-check_known_issue reject_output 'is stopped|Traceback'
+reject_output 'is stopped|Traceback'

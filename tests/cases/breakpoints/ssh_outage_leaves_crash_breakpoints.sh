@@ -2,7 +2,6 @@
 # `tgfs --connect ssh://HOST watch --crash` loses its network for 25 s, and ends. If `watch` has ended, its breakpoints
 # are gone once the connection is back, so a rank that aborts later dies at once. They stay, and hold the rank for a
 # minute although nobody watches. With trigger=0 the network stays, and SIGTERM ends `watch`.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 compile_c program -g <<< 'int main(void) { while (access("should_abort", 0)) usleep(50000); abort(); }'
@@ -30,4 +29,4 @@ kill -TERM "$watch_pid" 2> /dev/null || true
 wait "$watch_pid" || true
 touch should_abort
 has_exited() { [[ ! -e /proc/${rank_pids[0]} ]] || has_states Z "${rank_pids[0]}"; }
-poll_until 10 has_exited || check_known_issue fail_case "expected the aborting rank to exit, got state $(get_states "${rank_pids[0]}") after 10 s"
+poll_until 10 has_exited || fail_case "expected the aborting rank to exit, got state $(get_states "${rank_pids[0]}") after 10 s"

@@ -1,7 +1,6 @@
 #!/bin/bash
 # A worker thread hits a breakpoint with a hold of 1 s, and a `stop` follows 5 ms later, before tgfs has noticed the
 # hit. After an `ok` `stop`, the process stays stopped until `resume`, also when the hold expires.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 -fno-inline << 'END'
@@ -20,8 +19,8 @@ with tgfs.Session() as session:
     session.write("jobs/job/@0/ctl", "break solve 1s")
     time.sleep(0.005 if sys.argv[1] == "1" else 0.5)
     print(session.write("jobs/job/@0/ctl", "stop"))' "$trigger"
-  check_known_issue expect_status 0
+  expect_status 0
   sleep 2
-  check_known_issue expect_equal 'state 2 s after the `stop`' T "$(get_states "${rank_pids[0]}")"
+  expect_equal 'state 2 s after the `stop`' T "$(get_states "${rank_pids[0]}")"
   run_tgfs write jobs/job/0/ctl resume
 done

@@ -1,6 +1,5 @@
 #!/bin/bash
 # `watch --crash --hold 2s` releases the crashed rank after 2 s. The rank must then die.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 ulimit -c 0
@@ -15,8 +14,8 @@ start_job 1 ./program
 start_session
 (sleep 2; touch may_crash) &
 run_tgfs watch --crash "${options[@]}" job
-check_known_issue expect_status 6
-check_known_issue expect_output 'while it was held'
+expect_status 6
+expect_output 'while it was held'
 is_gone() { [[ ! -e /proc/$1 ]] || has_states Z "$1"; }
 poll_until 15 is_gone "${rank_pids[0]}" ||
-  check_known_issue fail_case "15 s after the exit of watch, the rank has the state $(get_states "${rank_pids[0]}")"
+  fail_case "15 s after the exit of watch, the rank has the state $(get_states "${rank_pids[0]}")"

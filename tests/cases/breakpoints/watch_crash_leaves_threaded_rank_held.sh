@@ -1,7 +1,6 @@
 #!/bin/bash
 # Two threads of a rank call abort at once, as those of an OpenMP loop do. `watch --crash` saves its report, releases
 # the rank and exits with 6. The rank must then die, and not stay stopped until a lease of 60 s expires.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 ulimit -c 0
@@ -33,8 +32,8 @@ for attempt in 1 2 3 4 5; do
   wait_until tgfs read "jobs/$job_name/0/status" > /dev/null
   (sleep 2; touch may_crash) &
   run_tgfs watch --crash "$job_name"
-  check_known_issue expect_status 6
-  check_known_issue expect_output 'while it was held'
+  expect_status 6
+  expect_output 'while it was held'
   poll_until 5 is_gone "${rank_pids[-1]}" ||
-    check_known_issue fail_case "5 s after the exit of watch, the rank has the state $(get_states "${rank_pids[-1]}")"
+    fail_case "5 s after the exit of watch, the rank has the state $(get_states "${rank_pids[-1]}")"
 done

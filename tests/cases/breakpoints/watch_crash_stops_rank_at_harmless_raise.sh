@@ -1,7 +1,6 @@
 #!/bin/bash
 # A healthy rank calls raise(SIGUSR1), which it handles, while another thread is in a blocking write of 1 MiB. `watch
 # --crash` holds only an abort, MPI_Abort or a fatal signal, so the write must return its full count.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g << 'END'
@@ -34,5 +33,5 @@ start_job 1 ./program > program.log
 start_session
 (sleep 2; touch may_raise) &
 run_tgfs watch "${options[@]}" job
-check_known_issue expect_status 0
-check_known_issue expect_equal 'output of the rank' 'write returned 1048576' "$(< program.log)"
+expect_status 0
+expect_equal 'output of the rank' 'write returned 1048576' "$(< program.log)"

@@ -2,7 +2,6 @@
 # shellcheck disable=SC2015
 # `watch --crash --hold 2m` runs without a session, as in the example of watch.md, and so starts a temporary one. The
 # crashed rank must stay held for that time, for a debugger, or the option must be refused.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 ulimit -c 0
@@ -20,4 +19,4 @@ touch may_crash
 wait_until grep -q 'while it was held' watch.log
 sleep 5
 cat watch.log
-[[ -e /proc/${rank_pids[0]} ]] && has_states T "${rank_pids[0]}" || check_known_issue fail_case '5 s after the report, the rank has died'
+[[ -e /proc/${rank_pids[0]} ]] && has_states T "${rank_pids[0]}" || fail_case '5 s after the report, the rank has died'

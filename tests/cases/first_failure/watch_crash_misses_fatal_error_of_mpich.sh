@@ -3,7 +3,6 @@
 # the job. `tgfs watch --crash` holds and names rank 2 with receive_halo, as it does under Open MPI, and does not
 # present a healthy rank that Hydra killed afterwards as the crash. With trigger=0 rank 2 calls MPI_Abort itself.
 # packages: libmpich-dev mpich
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 CC=mpicc.mpich compile_c solver -g -O1 -fno-inline -DIS_TRUNCATED=$trigger << 'EOF'
@@ -40,7 +39,7 @@ for run_index in 1 2; do
   run_tgfs watch --crash --after 30s
   wait $launcher_pid || true
   grep -v ready "log.$run_index" | head -3
-  check_known_issue expect_status 6
-  check_known_issue expect_output '^rank 2 '
-  check_known_issue expect_output 'receive_halo'
+  expect_status 6
+  expect_output '^rank 2 '
+  expect_output 'receive_halo'
 done

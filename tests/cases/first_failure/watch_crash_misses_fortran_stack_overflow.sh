@@ -3,7 +3,6 @@
 # libtgfs-crash.so, as watch.md and the tool's own message advise. `tgfs watch --crash` holds rank 2 in `advance`. With
 # trigger=0 the program is built with -fno-backtrace, so gfortran does not replace the preloaded handler.
 # packages: gfortran libopenmpi-dev openmpi-bin
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 cat > ocean.f90 << 'EOF'
@@ -40,7 +39,7 @@ mpirun.openmpi -n 3 -x "LD_PRELOAD=${TGFS_LIBRARY%/*}/libtgfs-crash.so" ./ocean 
 wait_until has_lines 3 log
 (sleep 4; touch should_refine) &
 run_tgfs watch --crash --after 30s
-check_known_issue expect_status 6
-check_known_issue expect_output '^rank 2 .*SIGSEGV'
-check_known_issue reject_output 'could not be held'
-check_known_issue expect_output 'advance'
+expect_status 6
+expect_output '^rank 2 .*SIGSEGV'
+reject_output 'could not be held'
+expect_output 'advance'

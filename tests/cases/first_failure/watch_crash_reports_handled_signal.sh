@@ -1,7 +1,6 @@
 #!/bin/bash
 # A healthy rank calls raise(SIGFPE) and handles it, as a self-test of its error handler, and later exits with 0. The
 # signal is not fatal, so `watch --crash` must report no crash, and exit with 0 at the job's end.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -DSIGNAL="$( ((trigger)) && echo SIGFPE || echo SIGUSR1)" << 'END'
@@ -20,5 +19,5 @@ start_session
 (sleep 2; touch may_raise) &
 run_tgfs watch --crash job
 wait "${rank_pids[0]}"
-check_known_issue reject_output crashed
-check_known_issue expect_status 0
+reject_output crashed
+expect_status 0

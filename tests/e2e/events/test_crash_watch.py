@@ -46,16 +46,17 @@ def wait_until_monitored(session, rank_count):
 
 
 def count_breakpoints(node):
-    """Each breakpoint of a main thread has a mapping."""
+    """Each address has a mapping for each thread."""
     with contextlib.suppress(psutil.Error, OSError):
         helpers = [child for child in node.children() if child.name() == "tgfs-leases"]
         return sum(Path(f"/proc/{helper.pid}/maps").read_text().count("perf_event") for helper in helpers)
     return 0
 
 
-def wait_until_armed(session, rank_count, address_count=1):
-    node = wait_until_monitored(session, rank_count)
-    wait_until(lambda: count_breakpoints(node) >= rank_count * address_count, "the breakpoints")
+def wait_until_armed(session, pids, address_count=1):
+    node = wait_until_monitored(session, len(pids))
+    thread_count = sum(psutil.Process(pid).num_threads() for pid in pids)
+    wait_until(lambda: count_breakpoints(node) >= thread_count * address_count, "the breakpoints")
     return node
 
 
@@ -77,7 +78,8 @@ def test_crash_of_an_mpi_rank_is_held_and_reported(session, tmp_path, implementa
     with run_mpi_job(implementation, 3, program, [str(program), str(trigger)]) as job:
         wait_until(lambda: all("PMPI_Barrier" in read_eu_stack(job.pids[rank]) for rank in (0, 2)))
         with run_tool(session, "watch", "--crash", "-o", report_path) as watch:
-            wait_until_armed(session, 3, address_count=2)
+            pids = [job.pids[rank] for rank in range(3)]
+            wait_until_armed(session, pids, address_count=2 if implementation == "openmpi" else 3)
             trigger.symlink_to(failure)
             output = watch.communicate(timeout=60)[0]
         assert watch.returncode == EXIT_CRASHED, output
@@ -96,7 +98,7 @@ def test_preloaded_handler_lets_a_fault_be_held_for_inspection(session, tmp_path
     monkeypatch.setenv("LD_PRELOAD", str(BUILD_DIRECTORY / "lib/libtgfs-crash.so"))
     with run_stepping_job(tmp_path, "steps", 2) as ranks:
         with run_tool(session, "watch", "--crash", "--hold", "1h", "-o", tmp_path / "report.json") as watch:
-            wait_until_armed(session, 2)
+            wait_until_armed(session, [rank.pid for rank in ranks], address_count=2)
             send_line(ranks[1], "fault")
             output = watch.communicate(timeout=60)[0]
         assert watch.returncode == EXIT_CRASHED
@@ -115,7 +117,7 @@ def test_crash_during_a_replacement_of_the_front_end_is_reported(session, tmp_pa
         run_stepping_job(tmp_path, "steps", 2) as ranks,
         run_tool(session, "watch", "--crash", "-o", tmp_path / "report.json") as watch,
     ):
-        wait_until_armed(session, 2)
+        wait_until_armed(session, [rank.pid for rank in ranks])
         os.kill(session.get_daemons("front_end")[0].pid, signal.SIGSTOP)
         send_line(ranks[1], "abort")
         output = watch.communicate(timeout=60)[0]
@@ -128,7 +130,7 @@ def test_terminated_watch_clears_its_breakpoints(session, tmp_path):
     session.start(mount=False)
     with run_stepping_job(tmp_path, "steps", 1) as (rank,):
         with run_tool(session, "watch", "--crash", "-o", tmp_path / "report.json") as watch:
-            wait_until_armed(session, 1)
+            wait_until_armed(session, [rank.pid])
             watch.terminate()
             assert "interrupted by SIGTERM" in watch.communicate(timeout=60)[0]
         assert watch.returncode == 1
@@ -143,7 +145,7 @@ def test_killed_watch_leaves_no_breakpoints(session, tmp_path, selects_pids):
     with run_stepping_job(tmp_path, "steps", 1) as (rank,):
         options = ["--pids", rank.pid] if selects_pids else []
         with run_tool(session, "watch", "--crash", "-o", tmp_path / "report.json", *options) as watch:
-            node = wait_until_armed(session, 1)
+            node = wait_until_armed(session, [rank.pid])
             watch.kill()
             watch.communicate(timeout=60)  # The cleanup process has the pipe too.
         assert count_breakpoints(node) == 0
@@ -157,9 +159,11 @@ def test_killed_rank_has_its_last_sample(session, tmp_path):
     report_path = tmp_path / "report.json"
     with run_stepping_job(tmp_path, "steps", 2) as ranks:
         with run_tool(session, "watch", "--crash", "-o", report_path) as watch:
-            wait_until_armed(session, 2)
+            wait_until_armed(session, [rank.pid for rank in ranks])
             session.run("write", "jobs/steps/@all/ctl", "clear")
-            wait_until_armed(session, 2)  # The next `break` follows the first sample.
+            wait_until_armed(
+                session, [rank.pid for rank in ranks]
+            )  # The next `break` follows the first sample.
             ranks[1].kill()
             output = watch.communicate(timeout=60)[0]
         run_line(ranks[0], "step")

@@ -2,28 +2,17 @@
 // ends like any lease, also if the node server is paused or dead. See journal/breakpoints.md.
 #pragma once
 
-#include "base/common/codec.h"
+#include "provider/process/breakpoints/breakpoint.h"
 #include "provider/process/stop_watchdog.h"
 
 namespace tgfs::process {
-
-struct Breakpoint {
-  // These two identify it in its process.
-  std::string location;
-  std::string lease_name;
-  LeaseOwner owner = kNoLeaseOwner;
-  Duration hold_duration{};
-  std::vector<uint64_t> addresses;  // Run-time.
-
-  TGFS_FIELDS(location, lease_name, owner, hold_duration, addresses)
-};
 
 struct HolderRequest {
   uint64_t number = 0;
   uint64_t process_key = 0;
   uint64_t process_inode = 0;
   std::string path;  // As in TableRequest.
-  // Without addresses, clears those that have its location and its name, unless these are empty.
+  // Without sites, clears those that have its location and its name, unless these are empty.
   Breakpoint breakpoint;
 
   TGFS_FIELDS(number, process_key, process_inode, path, breakpoint)
@@ -41,19 +30,20 @@ struct HolderReport {
   uint64_t process_key = 0;
   uint64_t process_inode = 0;
   bool has_breakpoints = false;
-  uint32_t thread_id = 0;
-  uint64_t address = 0;
-  std::vector<Breakpoint> hit_breakpoints;   // Each holds the process, which has stopped at `address`.
+  uint32_t marked_thread_id = 0;             // Has the marker of the stop of `hit_texts`.
+  std::vector<std::string> hit_texts;        // The events of the breakpoints that now hold the process.
   std::vector<std::string> ended_locations;  // Without a request.
 
-  TGFS_FIELDS(process_key, process_inode, has_breakpoints, thread_id, address, hit_breakpoints,
-              ended_locations)
+  TGFS_FIELDS(process_key, process_inode, has_breakpoints, marked_thread_id, hit_texts, ended_locations)
 };
 
 // Both are SOCK_SEQPACKET sockets.
 inline constexpr int kHolderRequestDescriptor = 3;
 inline constexpr int kHolderReportDescriptor = 4;
 inline constexpr size_t kMaxHolderMessageBytes = 64 << 10;
+
+// Drops the message if the socket is full.
+void send_holder_message(int socket, std::string_view bytes);
 
 // Runs in a forked child, until the node server exits or closes the socket of requests.
 [[noreturn]] void run_breakpoint_holder(const StopHolder& server, pid_t server_pid);

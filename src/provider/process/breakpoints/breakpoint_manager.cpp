@@ -8,14 +8,12 @@
 #include "base/common/event_log.h"
 #include "base/common/isolated_fork.h"
 #include "provider/process/breakpoints/locations.h"
-#include "provider/process/capture/thread_capture.h"
 
 namespace tgfs::process {
 namespace {
 
 constexpr timeval kResponseTimeout{.tv_sec = 3};
-constexpr Duration kCaptureTimeout = std::chrono::seconds(2);
-constexpr std::array kCrashSignals = {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT, SIGTRAP, SIGSYS};
+constexpr timeval kHolderCheckInterval{.tv_usec = 250'000};
 
 template <typename Message>
 Result<Message> receive_message(const FileDescriptor& socket) {
@@ -25,15 +23,12 @@ Result<Message> receive_message(const FileDescriptor& socket) {
   return decode_value<Message>({buffer.data(), static_cast<size_t>(size)});
 }
 
-Result<uint64_t> read_first_argument(const Process& process, pid_t thread_id, ModuleCache& modules) {
-  auto address_space = open_address_space(process, modules);
-  if (!address_space) return forward_error(address_space);
-  const CaptureResult threads = capture_threads(
-      *address_space, ThreadSelection::kMain, {},
-      {.thread_id = thread_id, .traces_stopped_thread = true, .deadline = Clock::now() + kCaptureTimeout});
-  if (!threads) return forward_error(threads);
-  const std::optional<uint64_t> value = threads->front().snapshot.registers[arch::kFirstArgumentRegister];
-  return value ? Result<uint64_t>(*value) : make_error(ENODATA, "the thread's registers are unknown");
+Status check_is_not_namespace_init(const Process& process) {
+  if (!find_field(process.read_file("status").value_or(""), "NSpid").value_or("").ends_with("\t1")) return {};
+  return make_error(
+      EPERM,
+      "Linux discards the signal of a breakpoint for PID 1 of a container; start the program below an "
+      "init process, as with `docker run --init`");
 }
 
 // Without a handler, the kernel ends the process before it runs another instruction.
@@ -50,12 +45,15 @@ Status check_fault_handler(const Process& process) {
 
 Status BreakpointManager::set_breakpoint(const Process& process, Breakpoint breakpoint, std::string path,
                                          QueryContext& queries) {
-  if (const Status status = check_can_stop(process); !status) return status;
+  if (const Status status =
+          check_can_stop(process).and_then([&] { return check_is_not_namespace_init(process); });
+      !status)
+    return status;
   auto address_space = open_address_space(process, modules_);
   if (!address_space) return forward_error(address_space);
-  auto addresses = find_breakpoint_addresses(*address_space, breakpoint.location, queries);
-  if (!addresses || addresses->empty()) return addresses.map([](const auto& /*addresses*/) {});
-  breakpoint.addresses = std::move(*addresses);
+  auto sites = find_breakpoint_sites(*address_space, breakpoint.location, queries);
+  if (!sites || sites->empty()) return sites.map([](const auto& /*sites*/) {});
+  breakpoint.sites = std::move(*sites);
   // Before the first hit.
   events_.set_has_breakpoints(process.get_key(), true);
   const bool is_crash = breakpoint.location == kCrashLocation;
@@ -72,18 +70,20 @@ Status BreakpointManager::clear_breakpoints(const Process& process, std::string_
 Status BreakpointManager::send_request(const Process& process, Breakpoint breakpoint, std::string path) {
   const std::lock_guard lock(mutex_);
   if (holder_pid_ != 0 && waitpid(holder_pid_, nullptr, WNOHANG) != 0) holder_pid_ = 0;
-  if (holder_pid_ == 0 && breakpoint.addresses.empty()) return {};
+  if (holder_pid_ == 0 && breakpoint.sites.empty()) return {};
   if (is_shut_down_) return make_error(ESHUTDOWN, "the session is ending");
   if (const Status status = holder_pid_ == 0 ? start_holder() : Status(); !status) return status;
   const ProcessId id = get_process_id(process);
   const std::string request =
       encode_value(HolderRequest{++request_count_, id.key, id.inode, std::move(path), std::move(breakpoint)});
   if (send(socket_.get(), request.data(), request.size(), MSG_DONTWAIT | MSG_NOSIGNAL) < 0)
-    return make_system_error(fmt::format("cannot reach the holder of breakpoints, PID {}", holder_pid_));
+    return make_system_error(
+        fmt::format("cannot reach the holder of breakpoints, PID {}", holder_pid_.load()));
   for (;;) {
     const auto response = receive_message<HolderResponse>(socket_);
     if (!response)
-      return make_error(EINPROGRESS, "the holder of breakpoints, PID {}, has not responded", holder_pid_);
+      return make_error(EINPROGRESS, "the holder of breakpoints, PID {}, has not responded",
+                        holder_pid_.load());
     if (response->number == request_count_)
       return response->error ? tl::unexpected(*response->error) : Status();
   }
@@ -94,6 +94,8 @@ Status BreakpointManager::start_holder() try {
   auto reports = requests ? create_socket_pair(SOCK_SEQPACKET) : forward_error(requests);
   if (!reports) return forward_error(reports);
   setsockopt(requests->first.get(), SOL_SOCKET, SO_RCVTIMEO, &kResponseTimeout, sizeof kResponseTimeout);
+  setsockopt(reports->first.get(), SOL_SOCKET, SO_RCVTIMEO, &kHolderCheckInterval,
+             sizeof kHolderCheckInterval);
   readers_.emplace_back([this, socket = std::move(reports->first)] { read_reports(socket); });
   const auto pid = fork_isolated_child({.has_own_session = true},
                                        {{{requests->second.get(), kHolderRequestDescriptor},
@@ -115,14 +117,23 @@ void BreakpointManager::end_breakpoints() {
   socket_.reset();
   if (holder_pid_ == 0) return;
   kill(holder_pid_, SIGCONT);
-  wait_for_child(std::exchange(holder_pid_, 0));
+  wait_for_child(holder_pid_.exchange(0));
 }
 
 void BreakpointManager::read_reports(const FileDescriptor& socket) {
   std::set<uint64_t> keys;  // Of the processes that have breakpoints.
-  while (const auto report = receive_message<HolderReport>(socket)) {
+  for (;;) {
+    const auto report = receive_message<HolderReport>(socket);
+    if (!report && report.error().code != EAGAIN) break;
+    if (!report) {
+      siginfo_t info{};
+      if (const pid_t pid = holder_pid_;
+          pid != 0 && waitid(P_PID, pid, &info, WSTOPPED | WNOHANG) == 0 && info.si_pid == pid)
+        kill(pid, SIGCONT);
+      continue;
+    }
     const uint64_t key = report->process_key;
-    if (!report->hit_breakpoints.empty()) handle_hit(*report);
+    if (!report->hit_texts.empty()) handle_hit(*report);
     for (const std::string& location : report->ended_locations)
       events_.publish_notice(key, "cleared " + location);
     keys.erase(key);
@@ -139,36 +150,10 @@ void BreakpointManager::handle_hit(const HolderReport& report) {
   const auto process = Process::reopen(report.process_key, report.process_inode);
   if (!process) return;
   std::ignore = controller_.adopt_hit(**process);
-  std::set<std::string> texts;
-  for (const Breakpoint& breakpoint : report.hit_breakpoints) {
-    if (breakpoint.location != kCrashLocation) {
-      texts.insert("breakpoint " + breakpoint.location);
-    } else if (const auto detail = describe_crash(**process, report, breakpoint)) {
-      texts.insert("crash " + *detail);
-      // A handler raises the signal again.
-      std::ignore = clear_breakpoints(**process, kCrashLocation, breakpoint.lease_name);
-    } else {
-      std::ignore =
-          controller_.apply_command(**process, {.data = "release", .lease_owner = breakpoint.owner}, nullptr);
-    }
-  }
-  for (const std::string& text : texts) {
+  for (const std::string& text : report.hit_texts) {
     log_event("PID {} is held: {}", (*process)->get_pid(), text);
-    events_.publish_hit(*process, text);
+    events_.publish_hit(*process, text, static_cast<pid_t>(report.marked_thread_id));
   }
-}
-
-std::optional<std::string> BreakpointManager::describe_crash(const Process& process,
-                                                             const HolderReport& report,
-                                                             const Breakpoint& breakpoint) {
-  if (report.address != breakpoint.addresses.front()) return "MPI_Abort";
-  const auto argument = read_first_argument(process, static_cast<pid_t>(report.thread_id), modules_);
-  // The process's exit shows a crash that is missed here.
-  if (!argument)
-    log_event("cannot read the signal that PID {} raises: {}", process.get_pid(), argument.error().message);
-  const auto signal_number = static_cast<int>(argument.value_or(0));
-  if (std::ranges::count(kCrashSignals, signal_number) == 0) return std::nullopt;
-  return format_signal_name(signal_number);
 }
 
 }  // namespace tgfs::process

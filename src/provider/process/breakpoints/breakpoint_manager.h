@@ -29,18 +29,16 @@ class BreakpointManager {
   // Requires `mutex_`.
   Status start_holder();
 
+  // Also continues the holder if it is stopped, because only it can give a hit its lease.
   void read_reports(const FileDescriptor& socket);
   void handle_hit(const HolderReport& report);
-  // Returns the detail of the event, or nothing if the process only sends itself a harmless signal.
-  std::optional<std::string> describe_crash(const Process& process, const HolderReport& report,
-                                            const Breakpoint& breakpoint);
 
   ProcessController& controller_;
   EventMonitor& events_;
   ModuleCache& modules_;
   std::mutex mutex_;  // Held during each request.
   bool is_shut_down_ = false;
-  pid_t holder_pid_ = 0;
+  std::atomic<pid_t> holder_pid_ = 0;
   FileDescriptor socket_;
   uint64_t request_count_ = 0;
   std::vector<std::jthread> readers_;  // Each ends with its holder.

@@ -3,15 +3,24 @@
 
 #include <sys/types.h>
 
+#include <optional>
+
 #include "base/common/file_descriptor.h"
+#include "base/common/time.h"
 
 namespace tgfs::process {
 
 // x86-64 has this many debug registers for each thread, and aarch64 usually 6.
 inline constexpr size_t kMaxBreakpointAddressCount = 4;
 
+struct BreakpointSample {
+  TimePoint time;
+  uint64_t first_argument = 0;
+  Duration later_cpu_time{};  // That the thread has used since.
+};
+
 // The kernel sends SIGSTOP to the thread before the instruction runs. The breakpoint ends with this object or
-// its process, and from Linux 5.13 on with an execve of the thread.
+// its process, and from Linux 5.13 on with an execve of the thread. It locks two pages of the user's memory.
 class HardwareBreakpoint {
  public:
   // The descriptor is at least `descriptors.first`, and below `descriptors.second`. An error other than ESRCH
@@ -22,23 +31,22 @@ class HardwareBreakpoint {
   HardwareBreakpoint(HardwareBreakpoint&& other) noexcept;
   ~HardwareBreakpoint();
 
-  // Makes the descriptor readable at each hit, and hang up at an execve. This locks two pages of the user's
-  // memory, and does nothing if that fails.
-  void enable_polling();
-  // Returns -1 without polling.
-  int get_polled_descriptor() const { return ring_ != nullptr ? event_.get() : -1; }
-  // Whether the thread has hit it since the previous call. Interrupts the thread if that is running.
-  bool take_hit();
+  // It becomes readable at each hit, and hangs up once `has_ended`.
+  int get_descriptor() const { return event_.get(); }
+  // Whether the thread has exited or called execve.
+  bool has_ended() const;
+  // Returns the last hit since the previous call. Without one, makes no system call.
+  std::optional<BreakpointSample> take_hit();
   // It starts disabled.
   void enable();
   void disable();
 
  private:
-  explicit HardwareBreakpoint(FileDescriptor event) : event_(std::move(event)) {}
+  HardwareBreakpoint(FileDescriptor event, void* ring) : event_(std::move(event)), ring_(ring) {}
 
   FileDescriptor event_;
   void* ring_ = nullptr;
-  uint64_t hit_count_ = 0;
+  uint64_t read_offset_ = 0;
 };
 
 }  // namespace tgfs::process

@@ -4,6 +4,7 @@
 
 #include "base/common/control_command.h"
 #include "provider/process/breakpoints/hardware_breakpoint.h"
+#include "provider/process/breakpoints/mpich_errors.h"
 #include "provider/symbols/code_locations.h"
 #include "provider/unwind/dynamic_symbols.h"
 
@@ -11,6 +12,7 @@ namespace tgfs::process {
 namespace {
 
 using Addresses = std::vector<uint64_t>;
+using Sites = std::vector<BreakpointSite>;
 using Files = std::vector<unwind::LoadedFilePointer>;
 
 // With run-time addresses.
@@ -37,7 +39,7 @@ Result<Addresses> check_locations(symbols::CodeLocations found, std::string_view
     return make_error(
         ENOSPC,
         "'{}' has {} addresses, and a process has at most {}; qualify the name, or use a FILE:LINE "
-        "that is not inlined",
+        "that the compiler has not inlined or copied",
         location, found.addresses.size(), kMaxBreakpointAddressCount);
   }
   if (!found.addresses.empty()) return std::move(found.addresses);
@@ -56,31 +58,47 @@ Files list_program(AddressSpace& address_space) {
   return address_space.list_files([&](std::string_view other) { return other == path; });
 }
 
-// `abort` calls `raise`, and so do the handlers of MPI libraries, Fortran and Python once they have printed a
-// fault.
-Result<Addresses> find_crash_addresses(AddressSpace& address_space, QueryContext& queries) {
-  const auto find_exported = [&](std::string_view file_prefix, std::string_view name) {
-    Addresses addresses;
+// The handlers of MPI libraries, Fortran and Python call `raise` once they have printed a fault.
+Result<Sites> find_crash_sites(AddressSpace& address_space, QueryContext& queries) {
+  using enum BreakpointSite::Kind;
+  using Address = std::optional<uint64_t>;
+  const auto search_libraries = [&](std::string_view file_prefix, const auto& find_address) {
+    Address address;
     for (const auto& file : address_space.list_files(
              [&](std::string_view path) { return get_file_name(path).starts_with(file_prefix); })) {
-      if (const auto address = unwind::find_dynamic_symbol(address_space.get_code_memory(), *file, name))
-        addresses.push_back(*address);
+      if (!address) address = find_address(address_space.get_code_memory(), *file);
     }
-    return addresses;
+    return address;
   };
-  Addresses addresses = find_exported("libc.so", "raise");
-  if (addresses.empty()) addresses = find_exported("libc-", "raise");
-  if (addresses.empty())
-    addresses = search_files(list_program(address_space), "raise", false, queries).addresses;
-  if (addresses.empty())
-    return make_error(ENOENT,
-                      "the program has no function `raise`; link it dynamically, or with its symbols");
-  addresses.resize(1);
+  const auto find_exported = [&](std::string_view file_prefix, std::string_view name) {
+    return search_libraries(file_prefix, [&](unwind::Memory& memory, const unwind::LoadedFile& file) {
+      return unwind::find_dynamic_symbol(memory, file, name);
+    });
+  };
+  const auto find_in_libc = [&](std::string_view name) {
+    Address address = find_exported("libc.so", name);
+    if (!address) address = find_exported("libc-", name);
+    if (address) return address;
+    const Addresses found = search_files(list_program(address_space), name, false, queries).addresses;
+    return found.empty() ? Address() : found.front();
+  };
+  Sites sites;
+  const auto add_site = [&](Address address, BreakpointSite::Kind kind) {
+    if (address) sites.push_back({*address, kind});
+    return address.has_value();
+  };
+  add_site(find_in_libc("abort"), kAbort);
+  if (!add_site(find_exported("libtgfs-crash", "tgfs_announce_fatal_signal"), kFatalSignal))
+    add_site(find_in_libc("raise"), kRaise);
+  if (sites.empty())
+    return make_error(
+        ENOENT, "the program has no function `abort` or `raise`; link it dynamically, or with its symbols");
   // Open MPI's also serves MPI_ERRORS_ARE_FATAL.
-  Addresses aborts = find_exported("libmpi", "ompi_mpi_abort");
-  if (aborts.empty()) aborts = find_exported("libmpi", "PMPI_Abort");
-  if (!aborts.empty()) addresses.push_back(aborts.front());
-  return addresses;
+  if (!add_site(find_exported("libmpi", "ompi_mpi_abort"), kMpiAbort)) {
+    add_site(find_exported("libmpi", "PMPI_Abort"), kMpiAbort);
+    add_site(search_libraries("libmpi", find_mpich_fatal_error_handler), kMpiAbort);
+  }
+  return sites;
 }
 
 Result<Addresses> find_named_addresses(AddressSpace& address_space, std::string_view location,
@@ -98,12 +116,17 @@ Result<Addresses> find_named_addresses(AddressSpace& address_space, std::string_
 
 }  // namespace
 
-Result<Addresses> find_breakpoint_addresses(AddressSpace& address_space, std::string_view location,
-                                            QueryContext& queries) {
-  Result<Addresses> addresses = location == kCrashLocation
-                                    ? find_crash_addresses(address_space, queries)
-                                    : find_named_addresses(address_space, location, queries);
-  return queries.has_missing_answers() ? Addresses() : addresses;
+Result<Sites> find_breakpoint_sites(AddressSpace& address_space, std::string_view location,
+                                    QueryContext& queries) {
+  const auto make_sites = [](const Addresses& addresses) {
+    Sites sites;
+    for (const uint64_t address : addresses) sites.push_back({address});
+    return sites;
+  };
+  Result<Sites> sites = location == kCrashLocation
+                            ? find_crash_sites(address_space, queries)
+                            : find_named_addresses(address_space, location, queries).map(make_sites);
+  return queries.has_missing_answers() ? Sites() : sites;
 }
 
 }  // namespace tgfs::process

@@ -5,6 +5,8 @@
 #include <sys/ioctl.h>
 #include <sys/syscall.h>
 
+#include <csignal>
+
 namespace tgfs::process {
 namespace {
 
@@ -13,7 +15,7 @@ using namespace std::chrono_literals;
 constexpr auto kPollInterval = 100ms;
 constexpr Duration kMaxWaitTime = 1s;
 // Of a process that has breakpoints, before its stop counts as another program's.
-constexpr int kMinStoppedPollCount = 3;
+constexpr Duration kMaxHitDelay = 150ms;
 
 // `struct pidfd_info` of Linux 6.15.
 struct PidfdInfo {
@@ -37,7 +39,13 @@ int read_wait_status(const Process& process, const FileDescriptor& pidfd) {
 }
 
 // Returns nothing if the state is in transition or cannot be read, and ESRCH after the exit.
-Result<std::optional<bool>> read_is_stopped(const Process& process, bool was_stopped) {
+Result<std::optional<bool>> read_is_stopped(const Process& process, bool was_stopped,
+                                            pid_t marked_thread_id) {
+  // The threads may not have joined the stop yet, but SIGCONT would have discarded the marker.
+  if (marked_thread_id != 0) {
+    const ThreadStatus thread = read_thread_status(process, marked_thread_id).value_or(ThreadStatus());
+    if (!thread.has_exited() && (thread.pending_signals & get_signal_bit(SIGSTOP)) != 0) return true;
+  }
   // Unlike `stat`, `status` never waits for an execve.
   const auto status = read_thread_status(process, process.get_pid());
   if (!status) return process.has_exited() ? forward_error(status) : Result<std::optional<bool>>();
@@ -98,6 +106,7 @@ void EventMonitor::publish_state(uint64_t key, StopChange change) {
   const auto position = processes_.find(key);
   if (position == processes_.end()) return;
   MonitoredProcess& monitored = *position->second;
+  publish_delayed_stop(monitored);
   if (change == StopChange::kResuming) {
     monitored.is_resuming = true;
     return;
@@ -107,22 +116,27 @@ void EventMonitor::publish_state(uint64_t key, StopChange change) {
   record_change(monitored);
 }
 
+void EventMonitor::publish_delayed_stop(MonitoredProcess& monitored) {
+  if (std::exchange(monitored.unpublished_stop_time, kNever) != kNever) monitored.publisher.publish_stop();
+}
+
 void EventMonitor::finish_resume(MonitoredProcess& monitored) {
   if (std::exchange(monitored.is_resuming, false)) monitored.publisher.publish_continuation();
 }
 
 void EventMonitor::publish_exit(MonitoredProcess& monitored, int wait_status) {
+  publish_delayed_stop(monitored);
   finish_resume(monitored);
   monitored.publisher.publish_exit(wait_status);
   record_change(monitored);
 }
 
-void EventMonitor::publish_hit(const ProcessPointer& process, std::string text) {
+void EventMonitor::publish_hit(const ProcessPointer& process, std::string text, pid_t marked_thread_id) {
   const std::lock_guard lock(mutex_);
   std::ignore = add_process(process).map([&](const MonitoredPointer& monitored) {
     finish_resume(*monitored);
     monitored->publisher.publish_stop(std::move(text));
-    monitored->is_at_breakpoint = true;
+    monitored->marked_thread_id = marked_thread_id != 0 ? marked_thread_id : process->get_pid();
     record_change(*monitored);
   });
 }
@@ -143,8 +157,8 @@ void EventMonitor::set_has_breakpoints(uint64_t key, bool has_breakpoints) {
 
 void EventMonitor::record_change(MonitoredProcess& monitored) {
   ++monitored.change_count;
-  monitored.stopped_poll_count = 0;
-  monitored.is_at_breakpoint &= monitored.publisher.is_stopped();
+  monitored.unpublished_stop_time = kNever;
+  if (!monitored.publisher.is_stopped()) monitored.marked_thread_id = 0;
   event_count_->add_event();
 }
 
@@ -153,24 +167,26 @@ void EventMonitor::observe_process(MonitoredProcess& monitored, bool is_first_ob
   EventPublisher& publisher = monitored.publisher;
   if (publisher.has_exited()) return;
   const uint64_t change_count = monitored.change_count;
-  const bool was_stopped = publisher.is_stopped();
+  const bool was_stopped = publisher.is_stopped() || monitored.unpublished_stop_time != kNever;
+  const pid_t marked_thread_id = monitored.marked_thread_id;
   if (!monitored.poll_filter.needs_read(Clock::now(), read_cpu_time(monitored.process->get_pid())) &&
-      !was_stopped && monitored.stopped_poll_count == 0)
+      !was_stopped)
     return;
   lock.unlock();
-  const auto is_stopped = read_is_stopped(*monitored.process, was_stopped);
+  const auto is_stopped = read_is_stopped(*monitored.process, was_stopped, marked_thread_id);
   const int wait_status = is_stopped ? 0 : read_wait_status(*monitored.process, monitored.pidfd);
   lock.lock();
   if (!is_stopped) return publish_exit(monitored, wait_status);
-  if (monitored.change_count != change_count || is_stopped->value_or(was_stopped) == was_stopped) {
-    monitored.stopped_poll_count = 0;
+  if (monitored.change_count != change_count) return;
+  const bool has_changed = is_stopped->value_or(was_stopped) != was_stopped;
+  if (!has_changed && monitored.unpublished_stop_time > Clock::now() - kMaxHitDelay) return;
+  if (has_changed && !was_stopped && !is_first_observation &&
+      keys_with_breakpoints_.contains(monitored.process->get_key())) {
+    monitored.unpublished_stop_time = Clock::now();
     return;
   }
-  if (!was_stopped && !is_first_observation &&
-      keys_with_breakpoints_.contains(monitored.process->get_key()) &&
-      ++monitored.stopped_poll_count < kMinStoppedPollCount)
-    return;
-  was_stopped ? publisher.publish_continuation() : publisher.publish_stop();
+  publish_delayed_stop(monitored);
+  if (has_changed) was_stopped ? publisher.publish_continuation() : publisher.publish_stop();
   record_change(monitored);
 }
 
@@ -182,7 +198,7 @@ void EventMonitor::poll_processes(const std::stop_token& stop_token) {
     {
       const std::lock_guard lock(mutex_);
       std::erase_if(processes_, [](const auto& entry) {
-        return !entry.second->publisher.has_queues() && !entry.second->is_at_breakpoint;
+        return !entry.second->publisher.has_queues() && entry.second->marked_thread_id == 0;
       });
       for (const auto& [key, monitored] : processes_) {
         if (monitored->publisher.has_exited()) continue;

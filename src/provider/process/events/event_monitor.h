@@ -22,8 +22,9 @@ class EventMonitor {
   Result<std::shared_ptr<EventQueue>> create_queue(const ProcessPointer& process);
   // For a stop or a continuation that this node server has caused.
   void publish_state(uint64_t key, StopChange change);
-  // `text` is also the first event of a queue that is created during this stop.
-  void publish_hit(const ProcessPointer& process, std::string text);
+  // `text` is also the first event of a queue that is created during this stop, which lasts while
+  // `marked_thread_id` has a pending SIGSTOP.
+  void publish_hit(const ProcessPointer& process, std::string text, pid_t marked_thread_id);
   void publish_notice(uint64_t key, std::string text);
   // A stop of such a process waits for its `publish_hit`.
   void set_has_breakpoints(uint64_t key, bool has_breakpoints);
@@ -34,11 +35,11 @@ class EventMonitor {
     FileDescriptor pidfd;  // Absent before Linux 5.3.
     // Guarded by `mutex_`.
     EventPublisher publisher;
-    uint64_t change_count = 0;  // An observation that overlaps a change is outdated.
-    int stopped_poll_count = 0;
+    uint64_t change_count = 0;                 // An observation that overlaps a change is outdated.
+    TimePoint unpublished_stop_time = kNever;  // Of a stop that may be a hit.
     StopPollFilter poll_filter;
-    bool is_at_breakpoint = false;
-    bool is_resuming = false;  // The next event follows a continuation.
+    pid_t marked_thread_id = 0;  // 0 unless it is at a breakpoint.
+    bool is_resuming = false;    // The next event follows a continuation.
   };
   using MonitoredPointer = std::shared_ptr<MonitoredProcess>;
 
@@ -46,6 +47,7 @@ class EventMonitor {
   Result<MonitoredPointer> add_process(const ProcessPointer& process);
   void observe_process(MonitoredProcess& monitored, bool is_first_observation);
   // These require `mutex_`.
+  static void publish_delayed_stop(MonitoredProcess& monitored);
   static void finish_resume(MonitoredProcess& monitored);
   void publish_exit(MonitoredProcess& monitored, int wait_status);
   void record_change(MonitoredProcess& monitored);

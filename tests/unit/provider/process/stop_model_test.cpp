@@ -1,4 +1,5 @@
-// Explores every interleaving of two sessions, their crashes, another program and a debugger on one process.
+// Explores every interleaving of two sessions, their crashes, another program and a debugger on one process,
+// and of the hits of two threads, reads, and pauses and deaths of the helper processes.
 // tests/cases/leases and control_test.cpp check what `Kernel` assumes of Linux.
 #include <gtest/gtest.h>
 
@@ -6,6 +7,7 @@
 #include <deque>
 #include <map>
 
+#include "provider/process/breakpoints/hit_state.h"
 #include "provider/process/stop_transition.h"
 
 namespace tgfs::process {
@@ -110,6 +112,7 @@ struct World {
     if (transition.signal == StopSignal::kStopThread && !is_cut_short)
       kernel.send_stop(kernel.has_thread_stop);
     if (!is_cut_short || transition.signal == StopSignal::kStopThread) entry = transition.entry;
+    entry.confirmation_time = {};  // Only a hit depends on it.
     if (entry.holders.empty() && !kernel.is_in_group_stop && !is_held_by_other) is_proof_void = false;
     if (entry.is_confirmed() || entry.holders.empty()) sender = 0;
     return transition;
@@ -280,6 +283,227 @@ TEST(StopModelTest, KeepsTheContractInEveryReachableState) {
     }
   }
   EXPECT_EQ(phase_counts.size(), 5);
+  RecordProperty("state_count", static_cast<int>(histories.size()));
+}
+
+// One session with a breakpoint. A pause of the holder of breakpoints, the node server or a tracer is an
+// interleaving in which it takes no step.
+struct HitWorld {
+  enum class Mode : uint8_t { kRunning, kStopped, kTraced };
+  struct Thread {
+    Mode mode = Mode::kRunning;
+    bool has_stop = false;           // SIGSTOP is pending.
+    bool has_dequeued_stop = false;  // A tracer has intercepted it, and passes it on.
+    bool is_at_address = false;
+    bool has_hit = false;  // That the holder has not dealt with.
+
+    auto operator<=>(const Thread&) const = default;
+  };
+
+  static constexpr StopHolder kHitLease{1, 1, /*owner=*/1, kLeaseExpiry};
+  static constexpr StopHolder kStop{1, 1};
+  static constexpr TimePoint kHitTime = kNow - std::chrono::seconds(1);
+
+  std::array<Thread, 2> threads;
+  bool is_in_group_stop = false;
+  bool has_process_stop = false;
+  StopEntry entry;
+  size_t signaled_index = 0;
+  bool has_breakpoint = true;
+  bool is_holder_alive = true;
+  // What the test knows and tgfs does not.
+  bool is_held_by_other = false;
+  bool is_stop_promised = false;
+  bool is_proof_void = false;
+
+  auto operator<=>(const HitWorld&) const = default;
+
+  bool has_hit() const { return threads[0].has_hit || threads[1].has_hit; }
+  bool has_stop_holder() const { return !std::ranges::all_of(entry.holders, &StopHolder::is_lease); }
+
+  void send_resume() {
+    is_in_group_stop = has_process_stop = is_held_by_other = is_stop_promised = false;
+    for (Thread& thread : threads) {
+      thread.has_stop = thread.has_dequeued_stop = false;
+      if (thread.mode == Mode::kStopped) thread.mode = Mode::kRunning;
+    }
+  }
+
+  // Returns whether the thread has executed an instruction.
+  bool run_thread(size_t index) {
+    Thread& thread = threads[index];
+    if (thread.mode != Mode::kRunning) return false;
+    if (!std::exchange(thread.has_dequeued_stop, false) && !is_in_group_stop &&
+        !std::exchange(thread.has_stop, false)) {
+      if (!std::exchange(has_process_stop, false)) {
+        thread.is_at_address = false;
+        return true;
+      }
+      // It comes before the marker.
+      is_proof_void |= (!entry.holders.empty() && !entry.is_confirmed()) ||
+                       std::ranges::any_of(
+                           threads, [](const Thread& other) { return other.has_hit && other.is_at_address; });
+    }
+    is_in_group_stop = true;
+    thread.mode = Mode::kStopped;
+    return false;
+  }
+
+  void hit_breakpoint(size_t index) {
+    if (!has_breakpoint || !run_thread(index)) return;
+    threads[index].has_stop = threads[index].is_at_address = threads[index].has_hit = true;
+    entry.confirmation_time = {};
+  }
+
+  void toggle_read(size_t index) {
+    Thread& thread = threads[index];
+    if (thread.mode == Mode::kTraced) {
+      thread.mode = Mode::kRunning;
+      return;
+    }
+    thread.mode = Mode::kTraced;
+    if (!is_in_group_stop && !thread.has_dequeued_stop)
+      thread.has_dequeued_stop = std::exchange(thread.has_stop, false);
+  }
+
+  // A read hides the signal that it has intercepted.
+  StopState get_state() const {
+    if (!is_in_group_stop) return has_process_stop ? StopState::kStopping : StopState::kRunning;
+    return std::ranges::all_of(threads, [](const Thread& thread) { return thread.mode == Mode::kStopped; })
+               ? StopState::kStopped
+               : StopState::kStopping;
+  }
+
+  void apply_event(const StopEvent& event, bool has_state, size_t thread_index = 0) {
+    const StopObservation observation{
+        .state = has_state ? std::optional(get_state()) : std::nullopt,
+        .has_own_signal = !entry.holders.empty() && threads[signaled_index].has_stop,
+        .has_foreign_stop = has_process_stop};
+    const StopTransition transition = compute_stop_transition(entry, observation, event, kNow);
+    if (transition.signal == StopSignal::kContinue && event.kind != Kind::kResume && !is_proof_void) {
+      if (is_held_by_other) World::violation = "ends another program's stop";
+      if (is_stop_promised) World::violation = "ends a `stop`";
+    }
+    if (transition.signal == StopSignal::kContinue) send_resume();
+    if (transition.signal == StopSignal::kStopThread) threads[signaled_index = thread_index].has_stop = true;
+    entry = transition.entry;
+    if (std::ranges::count(entry.holders, kHitLease.owner, &StopHolder::owner) > 1)
+      World::violation = "a hit has several leases";
+  }
+
+  void record_hit(size_t index) {
+    Thread& thread = threads[index];
+    if (!is_holder_alive || !thread.has_hit) return;
+    const HitState state =
+        classify_hit({.state = "RTt"[static_cast<int>(thread.mode)],
+                      .has_pending_stop = thread.has_stop,
+                      .is_at_address = thread.is_at_address && thread.mode != Mode::kRunning,
+                      .cpu_time = std::chrono::seconds(thread.is_at_address ? 0 : 1)});
+    if (state == HitState::kResumed) thread.has_hit = false;
+    if (state != HitState::kStopped) return;
+    // The marker stops a resumed thread that a read has kept at the address, and is then not yet placed.
+    is_proof_void |= !is_in_group_stop && !thread.has_dequeued_stop;
+    StopHolder holder = has_breakpoint ? kHitLease : StopHolder{1, 1, kNoLeaseOwner, kNow};
+    // Each hit has another expiry.
+    if (has_breakpoint) holder.expiry += std::chrono::seconds(index);
+    apply_event({.kind = Kind::kHit, .caller = holder, .hit_time = kHitTime}, /*has_state=*/false, index);
+    thread.has_hit = false;
+    if (has_breakpoint) threads[1 - index].has_hit = false;
+  }
+
+  // Nothing else happens until the command has ended.
+  void stop_process() {
+    if (threads[0].mode == Mode::kTraced || threads[1].mode == Mode::kTraced) return;
+    for (int repetition = 0; repetition < 4; ++repetition) {
+      apply_event({Kind::kHold, kStop}, /*has_state=*/true);
+      run_thread(0);
+      run_thread(1);
+    }
+    is_stop_promised = get_state() == StopState::kStopped && !is_held_by_other;
+  }
+
+  void expire_leases() {
+    for (StopHolder& holder : entry.holders) {
+      if (holder.is_lease()) holder.expiry = kNow;
+    }
+    apply_event({Kind::kExpire}, /*has_state=*/false);
+  }
+
+  // Its pipes resume the process unless another holder or program has it.
+  void kill_holder() {
+    if (!std::exchange(is_holder_alive, false)) return;
+    if (!is_held_by_other && !has_stop_holder()) send_resume();
+    // Nobody records the hit, whose signal can then pass for a marker.
+    is_proof_void |= has_hit() && (has_stop_holder() || is_held_by_other);
+    has_breakpoint = threads[0].has_hit = threads[1].has_hit = false;
+  }
+
+  // Ends the reads, the pauses, the breakpoint and the leases.
+  void check_final_state() {
+    has_breakpoint = false;
+    for (int round = 0; round < 3; ++round) {
+      for (const size_t index : {0, 1}) {
+        if (threads[index].mode == Mode::kTraced) toggle_read(index);
+        run_thread(index);
+        record_hit(index);
+      }
+      expire_leases();
+    }
+    if (has_hit()) World::violation = "a hit stays undecided";
+    if (is_in_group_stop && !is_held_by_other && !has_stop_holder() && !is_proof_void)
+      World::violation = "a hit leaves the process stopped without a holder";
+  }
+};
+
+TEST(StopModelTest, HoldsEachHitOnceAndConfusesItWithNoOtherStop) {
+  std::vector<std::pair<std::string, std::function<void(HitWorld&)>>> actions = {
+      {"stop", &HitWorld::stop_process},
+      {"expiry", &HitWorld::expire_leases},
+      {"death of the holder", &HitWorld::kill_holder},
+      {"SIGCONT", &HitWorld::send_resume},
+      {"SIGSTOP", [](HitWorld& world) { world.is_held_by_other = world.has_process_stop = true; }},
+      {"clear", [](HitWorld& world) { world.has_breakpoint = false; }},
+      {"resume", [](HitWorld& world) { world.apply_event({Kind::kResume}, /*has_state=*/false); }},
+      {"release",
+       [](HitWorld& world) {
+         world.apply_event({Kind::kRelease, HitWorld::kHitLease}, /*has_state=*/true);
+       }},
+      {"poll",
+       [](HitWorld& world) {
+         world.apply_event({Kind::kPoll, HitWorld::kStop}, /*has_state=*/true);
+       }},
+      {"death of the node server", [](HitWorld& world) {
+         world.has_breakpoint = false;
+         world.apply_event({Kind::kEndSession, HitWorld::kStop}, /*has_state=*/false);
+       }}};
+  for (const size_t index : {0, 1}) {
+    actions.emplace_back(fmt::format("step of {}", index), [=](HitWorld& world) { world.run_thread(index); });
+    actions.emplace_back(fmt::format("hit of {}", index),
+                         [=](HitWorld& world) { world.hit_breakpoint(index); });
+    actions.emplace_back(fmt::format("record of {}", index),
+                         [=](HitWorld& world) { world.record_hit(index); });
+    // The death of a tracer is a detach.
+    actions.emplace_back(fmt::format("attach or detach of {}", index),
+                         [=](HitWorld& world) { world.toggle_read(index); });
+  }
+  std::map<HitWorld, std::string> histories = {{HitWorld(), ""}};
+  int shared_stop_count = 0;
+  World::violation = "";
+  for (std::deque queue = {histories.begin()}; !queue.empty(); queue.pop_front()) {
+    const auto& [world, history] = *queue.front();
+    if (world.is_stop_promised && world.entry.holders.size() == 2) ++shared_stop_count;
+    HitWorld(world).check_final_state();
+    ASSERT_EQ(World::violation, "") << history;
+    for (const auto& [name, apply_action] : actions) {
+      HitWorld next = world;
+      apply_action(next);
+      ASSERT_EQ(World::violation, "") << history << name;
+      if (next.is_proof_void) continue;
+      const auto [position, is_new] = histories.try_emplace(std::move(next), history + name + '\n');
+      if (is_new) queue.push_back(position);
+    }
+  }
+  EXPECT_GT(shared_stop_count, 0);
   RecordProperty("state_count", static_cast<int>(histories.size()));
 }
 

@@ -15,8 +15,9 @@ TEST(CodeLocationsTest, FunctionNameMatchesItsEntries) {
 
 TEST(CodeLocationsTest, FunctionNameMatchesNoPartOrOtherFunction) {
   for (const char* symbol :
-       {"resolve", "solve2", "solve.cold", "solve.part.0", "_Z7resolvev", "_ZN5solve3runEv",
-        "_ZZ5solvevENKUlvE_clEv", "_ZThn8_N4Grid5solveEv", "_Z3run5solve"})
+       {"resolve", "solve2", "solve.cold", "solve.part.0", "solve._omp_fn.0", "solve_._omp_fn.1",
+        "solve.omp_outlined", "solve.resolver", "_Z7resolvev", "_ZN5solve3runEv", "_ZZ5solvevENKUlvE_clEv",
+        "_ZThn8_N4Grid5solveEv", "_Z3run5solve"})
     EXPECT_FALSE(is_function_symbol(symbol, "solve")) << symbol;
   EXPECT_FALSE(is_function_symbol("_ZN7SubGrid5solveEv", "Grid::solve"));
 }

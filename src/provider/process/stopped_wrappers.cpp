@@ -1,0 +1,60 @@
+#include "provider/process/stopped_wrappers.h"
+
+#include <sys/syscall.h>
+
+#include <csignal>
+
+#include "provider/arch/abi.h"
+#include "provider/process/capture/thread_state.h"
+#include "provider/process/polling.h"
+
+namespace tgfs::process {
+namespace {
+
+// For a wrapper that has been woken to act on its child's change. A parent that computes delays each resume
+// by it.
+constexpr Duration kWrapperTimeout = std::chrono::milliseconds(10);
+
+ThreadStatus wait_until_idle(const Process& process) {
+  ThreadStatus status;
+  wait_until(kWrapperTimeout, [&] {
+    status = read_thread_status_without_mutex(process, process.get_pid()).value_or(ThreadStatus());
+    return status.state != 'R' || status.thread_count > 1;
+  });
+  return status;
+}
+
+bool has_stopped_itself(const Process& process) {
+  const ThreadStatus status = wait_until_idle(process);
+  if (status.state != 'T' || (status.shared_pending_signals & get_signal_bit(SIGSTOP)) != 0) return false;
+  const BlockedContext context = read_blocked_context(process, process.get_pid()).value_or(BlockedContext());
+  const auto has_stop_argument = [&](size_t index) {
+    return context.registers[arch::kArgumentRegisters[index]] == uint64_t{SIGSTOP};
+  };
+  return (context.system_call == uint64_t{SYS_kill} && has_stop_argument(1)) ||
+         (context.system_call == uint64_t{SYS_tgkill} && has_stop_argument(2));
+}
+
+// Unlike `stat`, `status` never waits for an execve.
+Result<std::shared_ptr<Process>> open_parent(const Process& process) {
+  return process.read_file("status").and_then([](const std::string& text) {
+    return Process::open_directory(
+        static_cast<pid_t>(parse_leading_number(find_field(text, "PPid").value_or(""))));
+  });
+}
+
+}  // namespace
+
+Status resume_with_wrappers(const Process& process) {
+  std::vector<std::shared_ptr<Process>> wrappers;
+  for (auto parent = open_parent(process); parent && has_stopped_itself(**parent);
+       parent = open_parent(*wrappers.back()))
+    wrappers.push_back(*parent);
+  return process.send_signal(SIGCONT).map([&] {
+    for (const auto& wrapper : wrappers) wrapper->try_send_signal(SIGCONT);
+    // Each passes the signal on, which would end a later stop.
+    for (const auto& wrapper : wrappers) wait_until_idle(*wrapper);
+  });
+}
+
+}  // namespace tgfs::process
