@@ -20,7 +20,7 @@ constexpr auto kPeerNames =
 constexpr auto kActivityNames =
     std::to_array<std::string_view>({"unknown", "idle", "repeats", "changes", "advances"});
 constexpr auto kHiddenWakerNames = std::to_array<std::string_view>(
-    {"none", "signal handler", "shared memory", "timer", "thread", "library", "device"});
+    {"none", "signal handler", "shared memory", "timer", "thread", "library", "lease", "device"});
 constexpr auto kVolumeNames = std::to_array<std::string_view>({"none", "little", "bulk"});
 
 // Ranks start their waits at different times, so a few steps keep their text equal.

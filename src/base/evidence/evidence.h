@@ -85,6 +85,7 @@ enum class HiddenWaker : uint8_t {
   kTimer,         // A POSIX timer of the process.
   kThread,   // A thread of the process that is not listed: of a library, or one that has started or exited.
   kLibrary,  // The code of another library than MPI, which runs within the call.
+  kLease,    // The expiry of the leases that keep the process stopped.
   kDevice    // A GPU that the process has opened. It can write to the process's memory.
 };
 

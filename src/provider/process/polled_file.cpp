@@ -5,6 +5,8 @@
 #include <mutex>
 #include <unordered_set>
 
+#include "base/common/descriptor_shortage.h"
+
 namespace tgfs::process {
 namespace {
 
@@ -62,6 +64,7 @@ ssize_t PolledFile::read_prefix(const char* path, int directory_descriptor, std:
   descriptor = take_file().release();
   const bool is_new = descriptor < 0;
   if (is_new) descriptor = openat(directory_descriptor, path, O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) count_descriptor_shortage(errno);
   if (descriptor < 0) return -1;
   const ssize_t size = pread(descriptor, buffer.data(), buffer.size(), 0);
   FileDescriptor file(std::exchange(descriptor, -1));

@@ -16,10 +16,10 @@ using evidence::Volume;
 using evidence::WaitKind;
 
 // Indexed by HiddenWaker.
-constexpr auto kHiddenWakerTexts =
-    std::to_array<std::string_view>({"", "a signal", "processes that share its memory", "a POSIX timer",
-                                     "threads of libraries, or threads that started or exited",
-                                     "another library that runs within the call", "the work of the device"});
+constexpr auto kHiddenWakerTexts = std::to_array<std::string_view>(
+    {"", "a signal", "processes that share its memory", "a POSIX timer",
+     "threads of libraries, or threads that started or exited", "another library that runs within the call",
+     "the expiry of its lease", "the work of the device"});
 
 // Returns what may end the call, apart from the threads of the job's ranks.
 std::string_view find_unknown_waker(const evidence::Call& call) {
@@ -77,7 +77,9 @@ std::string_view find_unknown_waker(const Thread& thread) {
     if (thread.activity != Activity::kIdle || thread.wait.object == "a debugger")
       return "the program that stops and resumes it";
     // A timer can send SIGCONT.
-    if (thread.hidden_waker != evidence::HiddenWaker::kTimer) return "";
+    if (thread.hidden_waker != evidence::HiddenWaker::kTimer &&
+        thread.hidden_waker != evidence::HiddenWaker::kLease)
+      return "";
     return kHiddenWakerTexts[static_cast<size_t>(thread.hidden_waker)];
   }
   if (thread.wait.timeout_ms)

@@ -2,7 +2,6 @@
 # A rank starts a solver in the background with a clean environment, and polls for its result. The solver computes at
 # 100% of a CPU, so `tgfs watch --exit-on stalled` does not exit with 5. With trigger=0 the solver keeps the rank's
 # variables.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c solver -g -O1 -lm << 'EOF'
@@ -19,4 +18,4 @@ start_job 1 python3 driver.py > log
 wait_until has_lines 1 log
 start_session
 run_command timeout 12 tgfs watch --after 4s --exit-on stalled
-check_known_issue expect_status 124
+expect_status 124

@@ -3,7 +3,6 @@
 # -n` of 1,024, a node serves about 480 ranks. All 450 ranks of this job sleep in `pause` for good. Reads of /proc fail
 # with EMFILE now and then, the node server takes that for a running thread, and the diagnosis is a `complete` result
 # with the verdict `progressing`. With trigger=0 the limit is 8,192.
-# expected_failure: race
 trigger=1
 . "$CASE_COMMON"
 compile_c program -g -O1 -fno-inline << 'END'
@@ -23,5 +22,5 @@ if ((trigger)); then ulimit -n 1024; else ulimit -n 8192; fi
 start_session
 for attempt in 1 2 3 4 5 6 7 8; do
   run_tgfs diagnose job
-  check_known_issue reject_output '^progressing'
+  reject_output '^progressing'
 done

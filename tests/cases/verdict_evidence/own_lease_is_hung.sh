@@ -3,7 +3,6 @@
 # resume the rank, and the job then completes, so it is not `hung`, and `tgfs watch` does not exit with 4. With
 # trigger=0 the lease covers all ranks.
 # packages: libopenmpi-dev openmpi-bin
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 CC=mpicc.openmpi compile_c solver -g -O2 << 'EOF'
@@ -27,8 +26,8 @@ start_session
 selection=@all
 ((trigger == 0)) || selection=1
 run_tgfs write "jobs/$(tgfs ls jobs)/$selection/ctl" stop_for 15s
-check_known_issue expect_status 0
+expect_status 0
 touch should_exit
 run_tgfs watch --after 4s
 wait $launcher_pid
-check_known_issue expect_status 0
+expect_status 0

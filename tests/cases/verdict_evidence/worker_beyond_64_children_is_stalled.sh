@@ -2,7 +2,6 @@
 # A rank runs a multiprocessing.Pool of 96 workers, the default on a node with 96 CPUs. Its last task computes in worker
 # 90, and the other workers are idle. The job is `progressing` or `undetermined`, and `tgfs watch --exit-on stalled`
 # does not exit with 5. With trigger=0 that task is in worker 3.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 cat > sweep.py << EOF
@@ -24,6 +23,6 @@ start_session
 run_tgfs diagnose
 diagnosis=$output
 run_command timeout 15 tgfs watch --after 5s --exit-on stalled
-check_known_issue expect_status 124
+expect_status 124
 output=$diagnosis
-check_known_issue expect_output '^(progressing|undetermined)'
+expect_output '^(progressing|undetermined)'

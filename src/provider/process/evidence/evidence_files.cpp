@@ -6,6 +6,7 @@ namespace tgfs::process {
 namespace {
 
 constexpr size_t kMaxChildCount = 64;
+constexpr uint64_t kMinBusyTicks = 2;  // A single tick can stem from a brief wakeup.
 
 // Calls `format_content` now, and again whenever names have arrived. The caller holds `mutex`, which protects
 // the observers: a continuation on the event loop can overlap with a later read on a worker thread.
@@ -32,7 +33,8 @@ std::string format_counters(const Process& process, const ProcessStat& stat, Swi
 }
 
 // Returns the processes that have the variables of the rank `rank_info` without being its descendants: the
-// commands that it has left in the background, its script or driver, and their other commands.
+// commands that it has left in the background, its script or driver, and their other commands. A
+// background command without variables is known by the rank's process group.
 ProcessTree::Processes list_orphans(const ProcessSnapshot& snapshot, const ProcessInfo& rank_info) {
   ProcessTree::Processes orphans;
   if (!snapshot.ranks.contains(rank_info.pid) || rank_info.initial_claims.empty()) return orphans;
@@ -46,8 +48,19 @@ ProcessTree::Processes list_orphans(const ProcessSnapshot& snapshot, const Proce
     }
     return false;
   };
+  const auto is_left_in_group = [&](const ProcessInfo* info) {
+    if (info->has_claims()) return false;
+    while (info->get_key() > rank_info.get_key() &&
+           info->stat.process_group_id == rank_info.stat.process_group_id) {
+      if (info->stat.parent_pid == 1 && rank_info.stat.parent_pid != 1) return true;
+      info = snapshot.tree.find_parent(*info);
+      if (info == nullptr || info->stat.process_group_id != rank_info.stat.process_group_id) return true;
+    }
+    return false;
+  };
   for (const ProcessInfoPointer& info : snapshot.tree.get_processes()) {
-    if (std::ranges::equal(info->initial_claims, rank_info.initial_claims, is_same_claim) &&
+    if ((std::ranges::equal(info->initial_claims, rank_info.initial_claims, is_same_claim) ||
+         is_left_in_group(info.get())) &&
         !info->launcher && !info->stat.is_zombie() && !has_other_owner(info.get()))
       orphans.push_back(info.get());
   }
@@ -151,10 +164,11 @@ Result<Bytes> EvidenceReader::read_evidence(const Process& process, EvidenceSour
   if (const Status status = observer_.start_round(process, sources, queries); !status)
     return forward_error(status);
   std::set<uint64_t> orphan_keys;
-  const auto descendants = sources.get_processes().and_then([&](const SnapshotPointer& snapshot) {
+  auto descendants = sources.get_processes().and_then([&](const SnapshotPointer& snapshot) {
     return list_descendants_and_orphans(*snapshot, process, orphan_keys);
   });
   if (!descendants) return forward_error(descendants);
+  busy_keys_ = rank_children(*descendants);
   auto previous = std::exchange(children_, {});
   for (const ProcessPointer& child : *descendants) {
     auto observer = previous.contains(child->get_key()) ? std::move(previous[child->get_key()]) : nullptr;
@@ -171,12 +185,32 @@ Result<Bytes> EvidenceReader::read_evidence(const Process& process, EvidenceSour
   });
 }
 
+std::set<uint64_t> EvidenceReader::rank_children(std::vector<ProcessPointer>& processes) {
+  const auto previous_ticks = std::exchange(cpu_ticks_, {});
+  std::set<uint64_t> busy_keys;
+  for (const ProcessPointer& process : processes) {
+    const uint64_t key = process->get_key();
+    const ProcessStat stat = process->read_stat().value_or(ProcessStat());
+    cpu_ticks_[key] = stat.cpu_ticks;
+    const auto previous = previous_ticks.find(key);
+    if (stat.state == 'R' ||
+        (previous != previous_ticks.end() && stat.cpu_ticks >= previous->second + kMinBusyTicks))
+      busy_keys.insert(key);
+  }
+  std::ranges::stable_sort(processes, {}, [&](const ProcessPointer& process) {
+    const auto child = children_.find(process->get_key());
+    return std::pair(!busy_keys.contains(process->get_key()), child == children_.end() || !child->second);
+  });
+  return busy_keys;
+}
+
 std::string EvidenceReader::finish_round(QueryContext& queries) {
   evidence::Evidence evidence = observer_.finish_round(queries);
   uint32_t index = 0;
   for (auto child = children_.begin(); child != children_.end(); ++child, ++index) {
     // A child that cannot be read may be the one that works.
-    std::vector<evidence::Thread> threads{{.location = "[unreadable]"}};
+    std::vector<evidence::Thread> threads{
+        {.is_busy = busy_keys_.contains(child->first), .location = "[unreadable]"}};
     if (child->second) {
       evidence::Evidence child_evidence = child->second->finish_round(queries);
       evidence.unlisted_work =

@@ -49,11 +49,16 @@ class EvidenceReader : public std::enable_shared_from_this<EvidenceReader> {
                               QueryContext& queries);
 
  private:
+  // Puts first the processes that have used a CPU since the previous read, and then the observed ones.
+  // Returns the keys of the former.
+  std::set<uint64_t> rank_children(std::vector<ProcessPointer>& processes);
   std::string finish_round(QueryContext& queries);
 
   const std::shared_ptr<std::mutex> mutex_ = std::make_shared<std::mutex>();
   ProcessObserver observer_;
-  std::set<uint64_t> orphan_keys_;  // Of `children_`.
+  std::set<uint64_t> orphan_keys_;          // Of `children_`.
+  std::map<uint64_t, uint64_t> cpu_ticks_;  // Of all descendants and orphans, by process key.
+  std::set<uint64_t> busy_keys_;            // From `rank_children`.
   // By process key, which is the order of their start. Null for one that could not be read.
   std::map<uint64_t, std::unique_ptr<ProcessObserver>> children_;
 };

@@ -7,6 +7,8 @@
 #include <ctime>
 #include <thread>
 
+#include "base/common/descriptor_shortage.h"
+#include "provider/process/stop_table.h"
 #include "provider/symbols/queried_rules.h"
 
 namespace tgfs::process {
@@ -88,6 +90,13 @@ bool handles_cpu_limit(const Process& process) {
           get_signal_bit(SIGXCPU)) != 0;
 }
 
+bool is_stopped_by_leases(const Process& process) {
+  if (process.read_stat().value_or(ProcessStat()).state != 'T') return false;
+  const auto row = apply_table_request(process, process.get_key(), {.is_dry_run = true});
+  return row && !row->previous_entry.holders.empty() && row->previous_entry.phase != StopPhase::kForeign &&
+         std::ranges::all_of(row->previous_entry.holders, &StopHolder::is_lease);
+}
+
 // Whether a thread of a library only waits until another thread gives it work.
 bool is_idle_worker(const evidence::Thread& thread) {
   // One that spins has no system call.
@@ -101,9 +110,9 @@ bool is_idle_worker(const evidence::Thread& thread) {
 Status ProcessObserver::start_round(const Process& process, const EvidenceSources& sources,
                                     QueryContext& queries) {
   commit_samples();
-  if (is_asleep(process)) {
-    for (auto& [thread_id, observed] : threads_) observed.tracker.add_idle_round();
-  } else if (Status status = sample_process(process, sources, queries); !status) {
+  if (Status status = observe_threads(process, sources, queries); !status) {
+    for (auto& [thread_id, observed] : threads_) observed.pending_samples.clear();
+    std::erase_if(threads_, [](const auto& entry) { return entry.second.tracker.count_bytes() == 0; });
     return status;
   }
   if (round_count_++ == 0) first_round_time_ = sources.read_time;
@@ -119,6 +128,20 @@ Status ProcessObserver::start_round(const Process& process, const EvidenceSource
   Status status = reservation_->resize(byte_count);
   if (!status) *this = ProcessObserver(is_child_, later_round_count_);
   return status;
+}
+
+// An unread counter or system call would look like a thread that has run.
+Status ProcessObserver::observe_threads(const Process& process, const EvidenceSources& sources,
+                                        QueryContext& queries) {
+  const uint64_t shortage_count = descriptor_shortage_count;
+  if (is_asleep(process)) {
+    for (auto& [thread_id, observed] : threads_) observed.tracker.add_idle_round();
+  } else if (Status status = sample_process(process, sources, queries); !status) {
+    return status;
+  }
+  has_only_leases_ = is_stopped_by_leases(process);
+  if (descriptor_shortage_count == shortage_count) return {};
+  return make_error(EMFILE, "the node server lacks descriptors to observe the process; raise `ulimit -Hn`");
 }
 
 void ProcessObserver::count_descriptor_bytes(const EvidenceSources& sources) {
@@ -196,10 +219,7 @@ Status ProcessObserver::sample_process(const Process& process, const EvidenceSou
     threads_[thread_id].pending_counters = read_thread_counters(process, thread_id);
   }
   auto samples = sampler.sample_threads(queries.get_times().deadline);
-  if (!samples) {
-    std::erase_if(threads_, [](const auto& entry) { return entry.second.tracker.count_bytes() == 0; });
-    return forward_error(samples);
-  }
+  if (!samples) return forward_error(samples);
   main_thread_id_ = samples->front().thread_id;
   // The memory of a process that never runs does not change.
   const bool has_run = round_count_ > 0 || samples->front().wait.kind == WaitKind::kNone;
@@ -340,6 +360,7 @@ evidence::Evidence ProcessObserver::describe_process() const {
   if (std::ranges::any_of(kDeviceFiles, [&](const char* path) { return descriptors_.contains(path); }) &&
       !(has_timer_ && evidence.threads.front().wait.kind == WaitKind::kStopped))
     evidence.threads.front().hidden_waker = HiddenWaker::kDevice;
+  if (has_only_leases_) evidence.threads.front().hidden_waker = HiddenWaker::kLease;
 
   const ObservedThread& main_thread = threads_.at(main_thread_id_);
   if (reaping_round_count_ > 0 || has_new_thread_ || exited_cpu_time_ > Duration()) {

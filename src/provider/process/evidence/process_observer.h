@@ -29,6 +29,7 @@ class ProcessObserver {
     ThreadCounters pending_counters;
   };
 
+  Status observe_threads(const Process& process, const EvidenceSources& sources, QueryContext& queries);
   // Whether samples would equal those of the first round, because no thread has run since.
   bool is_asleep(const Process& process) const;
   Status sample_process(const Process& process, const EvidenceSources& sources, QueryContext& queries);
@@ -70,6 +71,7 @@ class ProcessObserver {
   bool has_idle_descendant_ = false;  // In any round.
   bool has_new_thread_ = false;
   bool has_timer_ = false;
+  bool has_only_leases_ = false;  // It is stopped, and only by leases.
   bool has_interpreter_ = false;
 };
 
