@@ -9,7 +9,7 @@ namespace tgfs {
 namespace {
 
 constexpr uint64_t kMinLargeContentBytes = 4 << 20;
-constexpr Duration kAbandonmentCheckInterval = std::chrono::seconds(1);
+constexpr Duration kAbandonmentCheckInterval = std::chrono::milliseconds(100);
 
 // Collects states and fetches their contents at the same time, so that a slow node delays no other's content.
 // Its deadline timer owns it.
@@ -69,7 +69,11 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
     abandonment_timer_ =
         coordinator_.start_timer(coordinator_.get_time() + kAbandonmentCheckInterval, [this] {
           if (!parameters_.is_abandoned()) return schedule_abandonment_check();
-          fail_read({ECANCELED, "the file was closed during the read"});
+          const Error cause{ECANCELED, "the file was closed during the read"};
+          // The nodes would otherwise pause their processes until the next heartbeat.
+          expire_members(coordinator_, exchange_, number_, cause,
+                         coordinator_.get_time() + kAbandonmentCheckInterval);
+          fail_read(cause);
         });
   }
 

@@ -80,7 +80,7 @@ std::vector<SuspendedReads::Read> SuspendedReads::take_reads() {
 
 void QueryClient::run_batch(QueryingBatch batch) {
   const TimePoint now = environment_.get_time();
-  batch.suspended_reads->set_times({now, batch.deadline - (batch.deadline - now) / 16});
+  batch.suspended_reads->set_times(now, batch.deadline - (batch.deadline - now) / 16);
   const auto pending = std::make_shared<PendingBatch>(PendingBatch{std::move(batch)});
   scheduler_.run_batch(pending->batch.calls, pending->batch.deadline,
                        [pending](CallScheduler::Results results) { pending->results = std::move(results); });
@@ -299,6 +299,7 @@ void QueryClient::report_early_results(PendingBatch& pending) {
 }
 
 void QueryClient::finish_batch(PendingBatch& pending) {
+  pending.batch.suspended_reads->abandon_reads();
   CallScheduler::Results& results = *pending.results;
   const auto mark_undecided = [&](size_t index, const Error& cause) {
     if (!results[index]) return;
@@ -329,6 +330,10 @@ void QueryClient::finish_batch(PendingBatch& pending) {
 }
 
 void QueryClient::set_session(const SessionState& session) {
+  for (const BatchPointer& pending : batches_) {
+    if (!session.is_pending(epoch_, pending->batch.operation_number))
+      pending->batch.suspended_reads->abandon_reads();
+  }
   // Invariant: all nodes have the answers of one front end. A new one may assign other labels.
   if (std::exchange(epoch_, session.epoch) != session.epoch) {
     batches_.clear();

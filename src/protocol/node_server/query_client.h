@@ -24,7 +24,8 @@ class SuspendedReads {
   explicit SuspendedReads(std::shared_ptr<AnswerCache> cache) : cache_(std::move(cache)) {}
 
   // Precedes the reads.
-  void set_times(const ReadTimes& times) { times_ = times; }
+  void set_times(TimePoint start_time, TimePoint deadline) { times_ = {start_time, deadline, abandonment_}; }
+  void abandon_reads() { *abandonment_ = true; }
   // Reads `file` as the call `index` of the batch.
   Result<Bytes> read_file(size_t index, Entry& file, const ByteRange& range, Blocking blocking,
                           bool needs_function_ids);
@@ -39,6 +40,7 @@ class SuspendedReads {
   void finish_read(size_t index, const Result<Bytes>& content, QueryContext& queries);
 
   std::shared_ptr<AnswerCache> cache_;
+  std::shared_ptr<std::atomic<bool>> abandonment_ = std::make_shared<std::atomic<bool>>();
   ReadTimes times_;
   CallSteps offered_steps_;  // For the event loop only.
   std::mutex mutex_;

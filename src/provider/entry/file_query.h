@@ -125,6 +125,10 @@ struct StepHints {
 struct ReadTimes {
   TimePoint start_time = kNever;  // Of the operation. What was observed since then is current.
   TimePoint deadline = kNever;    // A read that fails by then still reports its own cause.
+  // May be null. Becomes true once nobody awaits the result, so that a read stops pausing its process.
+  std::shared_ptr<const std::atomic<bool>> abandonment;
+
+  bool is_abandoned() const { return abandonment && *abandonment; }
 };
 
 // The questions of one read of one file. No call blocks.

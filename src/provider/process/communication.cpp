@@ -41,7 +41,7 @@ Result<evidence::Communication> examine_libraries(const VariableRead& read, Quer
                 [&](python::ObjectReader& reader, const python::Stack& stack, uint64_t interpreter_state) {
                   torch = communication::read_torch_state(reader, stack, interpreter_state);
                 },
-                queries.get_times().deadline);
+                queries.get_times());
     if (!status) return forward_error(status);
     if (torch) communication::add_collective_counts(*torch, torch_files, memory, file_memory);
   }

@@ -34,7 +34,7 @@ class SingleWordMemory final : public unwind::Memory {
 
 // A value that takes several reads could combine a pointer with what was later stored at its address.
 Result<Evaluation> evaluate_global(const symbols::Variable& variable, const symbols::ValueRequest& request,
-                                   AddressSpace& address_space, TimePoint deadline) {
+                                   AddressSpace& address_space, const ReadTimes& times) {
   const unwind::Registers no_registers;
   SingleWordMemory word(address_space.get_memory());
   Result<Evaluation> value = evaluate_variable(variable, request, {{no_registers, word}});
@@ -46,7 +46,7 @@ Result<Evaluation> evaluate_global(const symbols::Variable& variable, const symb
     return true;
   };
   const Status status =
-      word.is_exceeded ? run_while_paused(target, list_threads, read_value, deadline) : Status();
+      word.is_exceeded ? run_while_paused(target, list_threads, read_value, times) : Status();
   if (address_space.get_memory().is_released()) return make_exited_error();
   return status ? value : forward_error(status);
 }
@@ -142,7 +142,7 @@ class ExpressionRead {
       return make_error(ENOENT, "no frame of the thread has such a variable, and {}",
                         variable.error().message);
     if (!variable) return forward_error(variable);
-    return *variable ? evaluate_global(**variable, request, *address_space, queries.get_times().deadline)
+    return *variable ? evaluate_global(**variable, request, *address_space, queries.get_times())
                      : Evaluation();
   }
 

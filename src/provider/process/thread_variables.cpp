@@ -57,7 +57,7 @@ Result<PythonProcess> examine_python_objects(const VariableRead& read, const Que
   if (!address_space) return forward_error(address_space);
   address_space->get_complete_layout();
   PythonCapture capture(*address_space);
-  return capture.read_objects(hook, queries.get_times().deadline, read.thread.id).map([&] {
+  return capture.read_objects(hook, queries.get_times(), read.thread.id).map([&] {
     return PythonProcess{capture.get_installation(),
                          !python::is_interpreter_path(read_program_path(*read.process))};
   });

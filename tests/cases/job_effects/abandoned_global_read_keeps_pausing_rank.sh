@@ -2,7 +2,6 @@
 # A rank has 600 threads that sleep briefly. A read of a global structure is ended with Ctrl-C after 0.5 s. From 1 s
 # later on, no thread of the rank may be traced and paused for that read.
 # exclusive: yes
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g << 'END'
@@ -38,4 +37,4 @@ run_tgfs read jobs/job/@0:timeout=20s/values/clock_state
 touch may_poll
 sleep 1.5
 output=$(python3 client.py "${rank_pids[0]}" "$( ((trigger)) && echo clock_state || echo ::clock_state.step)")
-check_known_issue reject_output 'is traced'
+reject_output 'is traced'

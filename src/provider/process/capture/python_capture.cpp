@@ -179,7 +179,7 @@ std::vector<pid_t> PythonCapture::find_threads(const std::vector<pid_t>& namespa
   return thread_ids;
 }
 
-Status PythonCapture::read_objects(const ObjectHook& hook, TimePoint deadline,
+Status PythonCapture::read_objects(const ObjectHook& hook, const ReadTimes& times,
                                    std::optional<pid_t> thread_id) {
   const python::Interpreter* interpreter = find_interpreter();
   if (!interpreter) return {};
@@ -204,7 +204,7 @@ Status PythonCapture::read_objects(const ObjectHook& hook, TimePoint deadline,
     return memory.is_released() ||
            (is_consistent && writers == python::list_writing_threads(*interpreter, memory));
   };
-  const Status status = run_while_paused(address_space_.get_target(), list_threads, read, deadline);
+  const Status status = run_while_paused(address_space_.get_target(), list_threads, read, times);
   return memory.is_released() ? make_exited_error() : status;
 }
 

@@ -45,7 +45,7 @@ class PythonCapture {
 
   // No thread runs Python code during the last call of `hook`, which by default gets the main thread. If it
   // reads a buffer, no thread runs at all.
-  Status read_objects(const ObjectHook& hook, TimePoint deadline, std::optional<pid_t> thread_id = {});
+  Status read_objects(const ObjectHook& hook, const ReadTimes& times, std::optional<pid_t> thread_id = {});
 
   std::optional<python::Gil> read_gil();
   // Returns the ID that the thread has in the process's own PID namespace.

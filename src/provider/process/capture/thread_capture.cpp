@@ -182,7 +182,8 @@ CaptureResult capture_threads(AddressSpace& address_space, ThreadSelection selec
 }
 
 Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid_t>()> list_threads,
-                        absl::FunctionRef<bool()> read, TimePoint deadline) {
+                        absl::FunctionRef<bool()> read, const ReadTimes& times) {
+  const TimePoint deadline = times.deadline;
   std::map<pid_t, PausedThread> threads;  // Of all attempts, because threads may take turns.
   const auto add_threads = [&] {
     for (const pid_t id : list_threads()) threads.try_emplace(id, target, id);
@@ -225,7 +226,12 @@ Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid
     for (const auto& phase : phases) {
       const auto pause_thread = [&](size_t index) -> StepTask<Status> {
         auto task = phase[index]->taker.take_snapshot();
-        while (const NextStep time = task.advance()) co_yield *time;
+        while (true) {
+          if (times.is_abandoned()) co_return make_error(ECANCELED, "no client awaits the read");
+          const NextStep time = task.advance();
+          if (!time) break;
+          co_yield *time;
+        }
         const SnapshotTaker& taker = phase[index]->taker;
         if (taker.user_registers) ++phase[index]->stop_count;
         phase[index]->was_left_asleep = taker.options.interrupts_sleep && !taker.user_registers;
@@ -244,7 +250,7 @@ Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid
       is_paused = false;
     }
     pause_count += is_paused ? 1 : 0;
-    for (PausedThread* thread : paused) thread->taker.advance_release();
+    for (auto& [id, thread] : threads) thread.taker.advance_release();
     for (PausedThread* thread : paused) run_steps([&] { return thread->taker.advance_release(); });
     if (!status && status.error().code == ETIMEDOUT && attempt_deadline < deadline) continue;
     if (!status || (is_consistent && is_paused)) return status;

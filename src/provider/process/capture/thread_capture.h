@@ -1,6 +1,7 @@
 // Capture of the stacks or registers of a process's threads, without changing what the process does.
 #pragma once
 
+#include "provider/entry/file_query.h"
 #include "provider/process/capture/address_space.h"
 #include "provider/process/capture/thread_snapshot.h"
 
@@ -41,9 +42,9 @@ CaptureResult capture_threads(AddressSpace& address_space, ThreadSelection selec
 
 // Calls `read` until it has returned true while none of the threads from the preceding `list_threads` has
 // run. Running threads are stopped, as are those that keep waking in restartable calls. EAGAIN means that no
-// attempt has succeeded.
+// attempt has succeeded, and ECANCELED that the read was abandoned.
 Status run_while_paused(CaptureTarget& target, absl::FunctionRef<std::vector<pid_t>()> list_threads,
-                        absl::FunctionRef<bool()> read, TimePoint deadline);
+                        absl::FunctionRef<bool()> read, const ReadTimes& times);
 
 // The content of `registers`. A sleeping thread has only those that /proc shows.
 Result<std::string> read_registers(CaptureTarget& target, pid_t thread_id, TimePoint deadline);

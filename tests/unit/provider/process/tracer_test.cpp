@@ -39,9 +39,23 @@ TEST(TracerTest, PausesEndBeforeTheDeadlineIfAThreadKeepsWaking) {
   };
   ASSERT_TRUE(target.wait_until_settled());
   const auto list_threads = [&] { return std::vector{target.get_pid()}; };
-  const Status status =
-      run_while_paused(capture_target, list_threads, wake_thread, Clock::now() + std::chrono::hours(1));
+  const Status status = run_while_paused(capture_target, list_threads, wake_thread,
+                                         {.deadline = Clock::now() + std::chrono::hours(1)});
   EXPECT_EQ(status.error().code, EAGAIN);
+}
+
+TEST(TracerTest, PausesEndWhenTheReadIsAbandoned) {
+  const Target target = start_target("spin");
+  CaptureTarget capture_target(Process::open(target.get_pid()).value());
+  const auto abandonment = std::make_shared<std::atomic<bool>>();
+  const auto abandon_read = [&] {
+    EXPECT_FALSE(abandonment->exchange(true));
+    return false;
+  };
+  const auto list_threads = [&] { return std::vector{target.get_pid()}; };
+  const Status status =
+      run_while_paused(capture_target, list_threads, abandon_read, {.abandonment = abandonment});
+  EXPECT_EQ(status.error().code, ECANCELED);
 }
 
 // The signal wakes the other thread, because the main thread is stopped.
