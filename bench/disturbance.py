@@ -10,16 +10,20 @@ import tempfile
 import time
 from pathlib import Path
 
-KINDS = ("write", "handled_signal", "ignored_signal", "nanosleep")
+KINDS = ("write", "slow_write", "handled_signal", "ignored_signal", "nanosleep")
 WITHOUT_PERF_EVENTS = [
     sys.executable,
     str(Path(__file__).parents[1] / "tests/e2e/without_new_system_calls.py"),
 ]
 
 
+def is_traced(pid: int) -> bool:
+    return "TracerPid:\t0\n" not in Path(f"/proc/{pid}/status").read_text()
+
+
 def measure_effects(command: list[str], process_list: Path, file_name: str, duration_s: float) -> str:
     latencies_s: list[float] = []
-    failure_count = 0
+    failure_count = remainder_count = 0
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as target:
         assert target.stdout is not None
         target.stdout.readline()
@@ -30,9 +34,15 @@ def measure_effects(command: list[str], process_list: Path, file_name: str, dura
             except OSError:
                 failure_count += 1
             latencies_s.append(time.monotonic() - start_time)
+            if command[-1] == "slow_write":
+                time.sleep(0.003)  # Longer than a stop, and a fifth of the write.
+                remainder_count += is_traced(target.pid)
+                while is_traced(target.pid):
+                    time.sleep(0.001)
         effect_count = int(target.communicate()[0])
     median_ms = statistics.median(latencies_s) * 1000
-    return f"{effect_count} in {len(latencies_s)} reads, {failure_count} failed, p50 {median_ms:.1f} ms"
+    summary = f"{effect_count} in {len(latencies_s)} reads, {failure_count} failed, p50 {median_ms:.1f} ms"
+    return f"{summary}, {remainder_count} left a remainder" if command[-1] == "slow_write" else summary
 
 
 def main() -> None:

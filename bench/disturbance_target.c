@@ -37,7 +37,8 @@ int main(int argument_count, char** arguments) {
   static int needs_stop __attribute__((used));  // `variables` cannot take it from a sample.
   static char buffer[1 << 20];
   const char* const kind = argument_count > 1 ? arguments[1] : "";
-  const int is_write = strcmp(kind, "write") == 0, is_sleep = strcmp(kind, "nanosleep") == 0;
+  const int is_slow = strcmp(kind, "slow_write") == 0;
+  const int is_write = is_slow || strcmp(kind, "write") == 0, is_sleep = strcmp(kind, "nanosleep") == 0;
   const int is_ignored = strcmp(kind, "ignored_signal") == 0;
   signal(SIGUSR1, is_ignored ? SIG_IGN : count_signal);
   if (pipe(pipe_ends) != 0) return 1;
@@ -45,6 +46,7 @@ int main(int argument_count, char** arguments) {
     close(pipe_ends[1]);
     if (!is_write) send_signals();
     while (read(pipe_ends[0], buffer, sizeof buffer) > 0) {
+      if (is_slow) usleep(1000);
     }
     _exit(0);
   }

@@ -13,7 +13,7 @@ registers. Each later range is a `process_vm_readv`. So gdb can open the file on
 | question | options | choice |
 | --- | --- | --- |
 | A running process | Refuse it; hold a stop during the whole copy; copy while it runs | A read must not leave a process stopped, and a reader may take hours. Registers and stacks are consistent, so backtraces work. `tgfs gdb` holds a lease, which gives one instant. |
-| A sleeping thread | Zeros for the registers that Linux does not show; an interrupt | gdb would print those zeros as values, and cannot unwind a frame that uses the frame pointer. So the thread is interrupted. |
+| A sleeping thread | Zeros for the registers that Linux does not show; an interrupt | gdb would print those zeros as values, and cannot unwind a frame that uses the frame pointer. So the thread was interrupted, [until that proved harmful](interrupting-sleepers.md). |
 | The size in a lookup | Computed from `smaps`; 0, as in procfs | `ls -l` and `find` would walk every rank's page tables. The size is 0 until `fstat` or a read. |
 | Untouched pages | Zeros in the file; segments without content | A thread's stack is 8 MiB, nearly all untouched. The test's process maps 1.3 GiB, has touched 70 MiB, and its core is below 100 MiB. |
 | Untouched shared pages | Read them; zeros; omit them | A read allocates them in the job, and another process may have written them, so zeros would be wrong. They are omitted, and gdb says that it cannot access them. |

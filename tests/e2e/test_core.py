@@ -3,6 +3,7 @@
 import contextlib
 import os
 import platform
+import re
 import subprocess
 
 import pytest
@@ -99,11 +100,14 @@ def test_gdb_loads_core(session, tmp_path):
         session.start()
         core, copy = session.mount / "jobs/job/0/core", tmp_path / "core"
         wait_until(lambda: "epoll_wait" in (core.parent / "threads/2/stack").read_text(), "the wait")
-        # Only a stop lets gdb have the registers of a sleeping thread on aarch64.
+        # Only a stop lets gdb have the thread-local variables of a sleeping thread on aarch64.
         if platform.machine() == "x86_64":
             resident_size = rank.memory_info().rss
             subprocess.run(["cp", core, copy], check=True)
             assert 70 << 20 < copy.stat().st_size < 100 << 20
+            # The wait is not interrupted, since another thread could have replaced its descriptor.
+            with copy.open("rb") as file:
+                assert re.search(rb"TGFS\0+\d+: rbp rax rbx rcx r11 r12 [\w ]+\n", file.read(1 << 16))
             check_gdb_output(run_gdb(tmp_path, copy))
             check_gdb_output(run_gdb(tmp_path, core))
             # The reads have allocated no page, and have not ended `epoll_wait`.

@@ -20,5 +20,6 @@ start_job 1 ./program > program.log
 wait_until has_lines 1 program.log
 sleep 1
 run_tgfs read "jobs/job/0/$( ((trigger)) && echo values/step || echo variables)"
+if ((trigger)) && [[ $(uname -m) == x86_64 ]]; then expect_output '^[0-9]+$'; fi
 wait_until has_lines 2 program.log
 expect_equal 'second sleep' 'step 1: result 0, interval 3000 ms' "$(sed -n 2p program.log)"

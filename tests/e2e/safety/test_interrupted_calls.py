@@ -8,7 +8,6 @@ import platform
 import signal
 import struct
 import subprocess
-import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -74,15 +73,6 @@ def start_rank(tmp_path):
     return start
 
 
-def start_session(session, has_perf_events):
-    wrapper = (
-        [] if has_perf_events else [sys.executable, Path(__file__).parents[1] / "without_new_system_calls.py"]
-    )
-    session.mount.mkdir()
-    command = [*wrapper, session.program, "up", "--mount", session.mount]
-    subprocess.run(command, env=session.environment, check=True)
-
-
 def read_file(session, rank, name):
     (node_directory,) = (session.mount / "nodes").iterdir()
     return (node_directory / f"proc/{rank.process.pid}/{name}").read_text()
@@ -90,8 +80,8 @@ def read_file(session, rank, name):
 
 @pytest.mark.parametrize("has_perf_events", [True, False])
 @run_in_pid_namespace
-def test_no_call_returns_early(session, start_rank, has_perf_events):
-    start_session(session, has_perf_events)
+def test_no_call_returns_early(session, start_session, start_rank, has_perf_events):
+    start_session(has_perf_events)
     failures = {}
     for call in CALLS:
         print(call)
@@ -172,6 +162,7 @@ FAULTS = {
     "reads": (read_in_two_sessions, 0),
     "killed_server": (kill_node_server, 0),
     "paused_server": (lambda session, _rank: session.pause_daemons(*session.get_daemons("node")), 0),
+    "paused_tracer": (lambda _session, rank: os.kill(rank.get_tracer_pid(), signal.SIGSTOP), 0),
     "down": (lambda session, _rank: session.run("down"), 0),
     "ignored_signals": (send_ignored_signals, 0),
     "handled_signal": (send_handled_signal, 1),
@@ -183,8 +174,8 @@ FAULTS = {
 @pytest.mark.parametrize("fault", FAULTS)
 @pytest.mark.parametrize("call", ["sendmsg", "recv_unix"])
 @run_in_pid_namespace
-def test_blocked_completion_survives_fault(session, start_rank, call, fault):
-    start_session(session, has_perf_events=False)
+def test_blocked_completion_survives_fault(session, start_session, start_rank, call, fault):
+    start_session(has_perf_events=False)
     inject_fault, early_count = FAULTS[fault]
     with start_rank(call, 32 << 20) as rank:
         tracer_pid = block_completion(session, rank)
@@ -199,8 +190,8 @@ def test_blocked_completion_survives_fault(session, start_rank, call, fault):
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGTERM, signal.SIGUSR2])
 @run_in_pid_namespace
-def test_blocked_completion_ends_with_its_program(session, start_rank, signal_number):
-    start_session(session, has_perf_events=False)
+def test_blocked_completion_ends_with_its_program(session, start_session, start_rank, signal_number):
+    start_session(has_perf_events=False)
     with start_rank("write_pipe execve", 32 << 20) as rank:
         tracer_pid = block_completion(session, rank)
         rank.process.send_signal(signal_number)
@@ -213,9 +204,9 @@ def test_blocked_completion_ends_with_its_program(session, start_rank, signal_nu
 
 
 @run_in_pid_namespace
-def test_failed_remainder_returns_the_count_without_a_signal(session, start_rank, monkeypatch):
+def test_failed_remainder_returns_the_count_without_a_signal(session, start_session, start_rank, monkeypatch):
     monkeypatch.setenv("WAITS_AFTER_SHORT_COUNT", "1")
-    start_session(session, has_perf_events=False)
+    start_session(has_perf_events=False)
     with start_rank("write_unix", 32 << 20) as rank:
         tracer_pid = block_completion(session, rank)
         rank.process.send_signal(signal.SIGPWR)  # The next remainder fails without any byte.
