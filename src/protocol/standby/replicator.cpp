@@ -17,6 +17,8 @@ using replication::send_frame;
 constexpr Duration kCommitTimeout = 3s;
 constexpr Duration kMaxStandbySilence = 2s;
 constexpr Duration kConnectTimeout = 500ms;
+// A standby that lags again and again would otherwise cost snapshots each time.
+constexpr Duration kMinWitnessRecordDuration = 5s;
 
 }  // namespace
 
@@ -53,8 +55,14 @@ std::shared_ptr<StateJournal> Replicator::attach_journal(std::shared_ptr<StateJo
     voting_witnesses_ = marker_.configuration.list_witnesses();
     witnesses_.adopt_witnesses(marker_.configuration);
   }
-  coordinator_.start_timer(environment_.get_time(), [this] {
-    if (has_history()) coordinator_.record_standby(get_peer_address());
+  // A successor has another address if the directory has lost the previous one.
+  std::string previous_address = self_.address;
+  for (const Voter& voter : marker_.configuration.list_front_ends()) {
+    if (voter.id == self_.id) previous_address = voter.address;
+  }
+  coordinator_.start_timer(environment_.get_time(), [this, previous_address] {
+    if (has_history())
+      coordinator_.record_standby(coordinator_.get_roster().find_other_front_end(previous_address));
     run_tick();
   });
   return {std::shared_ptr<void>(), this};
@@ -253,7 +261,8 @@ bool Replicator::is_committed(uint64_t counter) const {
 void Replicator::finish_commits() {
   if (!has_history() || is_detached_) return;
   update_configuration();
-  if (standby_.acknowledged_counter == marker_.version.second &&
+  if (environment_.get_time() >= min_release_time_ &&
+      standby_.acknowledged_counter == marker_.version.second &&
       marker_.configuration.is_quorum({self_.id, standby_.voter.id}) &&
       std::exchange(needs_witness_records_, false))
     witnesses_.release_records();
@@ -289,7 +298,10 @@ void Replicator::run_tick() {
   // The standby has had a whole interval to acknowledge the previous tick's marker.
   ReplicaIds current_ids{self_.id};
   if (standby_.acknowledged_counter >= tick_counter_) current_ids.insert(standby_.voter.id);
-  needs_witness_records_ |= tick_counter_ > 0 && !marker_.configuration.is_quorum(current_ids);
+  if (tick_counter_ > 0 && !marker_.configuration.is_quorum(current_ids)) {
+    needs_witness_records_ = true;
+    min_release_time_ = environment_.get_time() + kMinWitnessRecordDuration;
+  }
   send_snapshots();
   send_marker();
   tick_counter_ = marker_.version.second;
@@ -298,9 +310,9 @@ void Replicator::run_tick() {
 
 void Replicator::probe_witnesses() {
   const std::string peer_address = get_peer_address();
-  std::set<std::string_view> excluded_hosts{get_host(self_.address)};
+  std::set<std::string_view> excluded_hosts{get_host(self_.address), get_host(peer_address)};
   // No partition separates two front ends on one host, whose node servers therefore have a vote.
-  if (!peer_address.empty() && !excluded_hosts.insert(get_host(peer_address)).second) excluded_hosts.clear();
+  if (peer_address.empty() || excluded_hosts.size() == 1) excluded_hosts.clear();
   witnesses_.choose_witnesses(excluded_hosts);
   witnesses_.send_probes({coordinator_.get_session().epoch, self_.address});
 }

@@ -117,6 +117,7 @@ class Replicator final : public StateJournal {
   uint64_t configuration_counter_ = 1;  // Of the first marker with the present configuration.
   int configuration_tick_count_ = 0;    // Since then.
   uint64_t tick_counter_ = 0;           // Of the marker at the previous tick.
+  TimePoint min_release_time_;          // Of the witnesses' records.
   bool has_proposed_next_set_ = false;  // As opposed to an earlier primary.
   bool has_unmarked_change_ = true;
   bool has_inherited_roster_ = false;
