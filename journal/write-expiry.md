@@ -17,7 +17,7 @@
 | Deduct the delay that `DelayEstimator` infers from send times | It is no bound: the first request of a link always seems fresh, and a bypass opens new links just when a daemon is paused. |
 | Ask the parent for permission at each write | Doubles the latency and messages of every write. A sample is good for minutes, and the open can fetch it. |
 | The expiry is the deadline | With `timeout=1h`, a wait for it takes an hour. Hence the 10 s and the renewal, which no write with the default `timeout` of a single round trip needs. |
-| Later writes wait for each write with an unconfirmed node | A later write with a short `timeout` would fail on healthy nodes. The write that lost the node waits instead. Others wait only if its caller has left. |
+| Later writes wait for each write with an unconfirmed node | A later write with a short `timeout` would fail on healthy nodes. The write that lost the node waits instead. Others wait only if its caller has left, and their paths may name its file (`WriteScope`). At first all writes of files did, so one Ctrl-C failed unrelated writes. |
 | The same wait for `ctl` | `resume` must not wait. A process has one node, so only a successor of that node server waits. |
 | The front end alone extends a call when it sends progress | Over a cut link, the client never gets it, and returns while the parts go on. So the client answers each progress report. |
 | A lock that lets a node server find its successor | It does not cross user namespaces or hosts. |

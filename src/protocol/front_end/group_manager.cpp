@@ -235,7 +235,7 @@ void GroupManager::run_open(const Path& path, OpenMode mode, bool is_batch, Call
   start_open(coordinator_, job_history_,
              {path, mode, first_read, resources_.budget, fallback_budget, &locator_, &resources_.memberships,
               is_batch},
-             [this, path, first_read, fallback_budget,
+             [this, path, mode, first_read, fallback_budget,
               deadline = coordinator_.get_time() + path.options.timeout - path.options.lookup_duration,
               on_done = std::move(on_done)](Result<OpenedGroup> group) {
                if (!group) {
@@ -255,6 +255,7 @@ void GroupManager::run_open(const Path& path, OpenMode mode, bool is_batch, Call
                                     .path = path,
                                     .memory = std::move(memory),
                                     .is_control = group->write_access == WriteAccess::kControlCommands,
+                                    .is_name = mode == OpenMode::kName,
                                     .open_deadline = deadline},
                                    first_read};
                }));
@@ -374,6 +375,7 @@ Result<GroupHandle> GroupManager::open_subgroup(GroupHandle parent, const Path& 
   handle->path.options = path.options;
   if (const Status status = check_event_options(handle->path); !status) return forward_error(status);
   handle->is_control = classify_path(handle->path) == PathKind::kControlFile;
+  handle->is_name = mode == OpenMode::kName;
   handle->open_deadline = coordinator_.get_time() + path.options.timeout - path.options.lookup_duration;
   queues_.retain_queue(handle->queue);
   const MemoryUse use = choose_memory_use(handle->path, mode);
@@ -626,11 +628,11 @@ void GroupManager::write_group(GroupHandle handle, WriteRequest request, Callbac
   const bool may_change_stacks =
       !has_data(request.mode) || request.offset + request.data.size() >= upload_size;
   if (may_change_stacks) first_reads_.record_write_start();
-  const bool may_change_files =
-      !open_handle->is_control && classify_path(open_handle->path) != PathKind::kControlFile;
+  WriteCall call{open_handle->write_expiry};
+  if (!open_handle->is_control && classify_path(open_handle->path) != PathKind::kControlFile)
+    call.file_scope.emplace(open_handle->path, open_handle->is_name, request.data);
   auto send_write =
-      [this, may_change_stacks, membership = open_handle->membership,
-       call = WriteCall{open_handle->write_expiry, may_change_files},
+      [this, may_change_stacks, membership = open_handle->membership, call = std::move(call),
        write = WriteOperation{open_handle->files, std::move(request), open_handle->write_tag}, deadlines,
        format = options.format, on_done = hold_reservation(open_handle->own_memory, std::move(on_done))](
           const std::function<void()>& leave_queue, const std::function<void()>& leave_window) mutable {

@@ -84,6 +84,7 @@ class GroupManager final : public GroupService {
     SharedReservation own_memory;  // Counts this handle, or the operation that has this copy of it.
     OperationQueues::QueueId queue = 0;
     bool is_control = false;  // Its only writable files are `ctl` files.
+    bool is_name = false;     // Opened with OpenMode::kName.
     TimePoint open_deadline;  // The end of the open's timeout.
     Duration write_wait{};
     WriteTag write_tag;

@@ -27,13 +27,16 @@ class WriteFence::FencedWrite : public std::enable_shared_from_this<FencedWrite>
   // Takes the write off the list of pending operations if it may have returned, unless `later` must wait for
   // it. Returns those of `nodes` that must not get `later` yet.
   RangeSet fence_write(const FencedWrite& later, const RangeSet& nodes) {
-    if (!has_ended_ && should_end()) {
+    const bool must_wait = call_.file_scope && later.call_.file_scope && has_caller_left() &&
+                           call_.file_scope->may_overlap(*later.call_.file_scope);
+    // A link can give a file another name, which matters at least on the same node.
+    if (!has_ended_ && (should_end() || (has_caller_left() && later.call_.file_scope && !must_wait))) {
       coordinator_.end_operation(write_.operation_number);
       has_ended_ = true;
       schedule_step({});
     }
     if (coordinator_.get_time() >= expiry_ || unconfirmed_nodes_.empty()) return {};
-    if (call_.may_change_files && later.call_.may_change_files && has_caller_left()) return nodes;
+    if (must_wait) return nodes;
     const Roster& roster = coordinator_.get_roster();
     if (roster.get_plan_number() == plan_number_) return {};
     return roster.find_replaced_daemons(unconfirmed_nodes_ & nodes, plan_number_);
@@ -46,7 +49,7 @@ class WriteFence::FencedWrite : public std::enable_shared_from_this<FencedWrite>
   }
   // The nodes' replies end the wait for a write of files sooner than its expiry does.
   bool should_end() const {
-    return has_caller_left() && (!call_.may_change_files || coordinator_.get_time() >= expiry_);
+    return has_caller_left() && (!call_.file_scope || coordinator_.get_time() >= expiry_);
   }
   TimePoint compute_expiry() const {
     return std::min(
@@ -192,7 +195,7 @@ class WriteFence::FencedWrite : public std::enable_shared_from_this<FencedWrite>
       fence_.writes_.remove(self);
     }
     if (call_.on_transit_end) std::exchange(call_.on_transit_end, nullptr)();
-    if (!on_done_ || (may_still_start && call_.may_change_files)) return;
+    if (!on_done_ || (may_still_start && call_.file_scope)) return;
     std::exchange(on_done_, nullptr)(
         coverage_.violation ? make_violated_coverage(write_.targets, *coverage_.violation) : coverage_);
   }

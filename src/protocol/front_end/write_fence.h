@@ -8,7 +8,8 @@
 //    has left is taken off that list before the next one is sent.
 // 3. That does not reach a paused node that shares a directory with another, or the predecessor of a node
 //    server. So a write of files that a node has not confirmed returns only at its expiry, and the next one
-//    waits for it if its caller has left. Any write awaits that expiry before it reaches a successor.
+//    of such a file waits for it if its caller has left. Any write awaits that expiry before it reaches a
+//    successor.
 // 4. A node refuses the front end of an earlier term once it has seen the new one. If a write were the first
 // to
 //    bring that term, it could be delayed beyond its return, and then follow a later write of the earlier
@@ -17,6 +18,7 @@
 
 #include <list>
 
+#include "protocol/front_end/write_scope.h"
 #include "protocol/overlay/coordinator.h"
 
 namespace tgfs {
@@ -27,7 +29,7 @@ inline constexpr Duration kMaxExpiryDistance = std::chrono::seconds(10);
 
 struct WriteCall {
   std::shared_ptr<const TimePoint> caller_expiry;  // See GroupService::set_write_expiry. May be null.
-  bool may_change_files = false;                   // Not only processes, each of which has one node.
+  std::optional<WriteScope> file_scope;  // Empty for a write to processes, each of which has one node.
   // Runs when its data is no longer in transit, which can be long before `Exchange::on_done`.
   std::function<void()> on_transit_end;
 };

@@ -39,6 +39,7 @@ ResultStore::ResultStore(std::shared_ptr<MemoryBudget> budget, std::shared_ptr<S
   for (const auto& [key, value] : journal_->load_records(JournalTable::kReports)) {
     if (key == kForgottenKey) {
       has_forgotten_clients_ = true;
+      term_ = parse_leading_number(value);
     } else if (key.starts_with(kClientKeyPrefix)) {
       Client& client = clients_[decode_value<ClientId>(key.substr(kClientKeyPrefix.size())).value()];
       client.saved_state = value == kWriterState ? kWriterState : kLostReportState;
@@ -125,6 +126,18 @@ void ResultStore::set_last_index(Client& client, std::optional<uint64_t> index) 
   ++last_report_count_;
 }
 
+void ResultStore::record_forgotten_clients() {
+  has_forgotten_clients_ = true;
+  journal_->put_record(JournalTable::kReports, std::string(kForgottenKey), std::to_string(term_));
+}
+
+void ResultStore::begin_term(uint64_t term) {
+  if (term == term_) return;
+  for (const auto& [index, report] : reports_) record_lost_write(report->client_id);
+  term_ = term;
+  record_forgotten_clients();
+}
+
 void ResultStore::record_lost_write(ClientId client_id) {
   clients_[client_id].has_lost_report = true;
   save_client(client_id);
@@ -152,8 +165,7 @@ void ResultStore::save_client(ClientId client_id) {
   }
   if (state.empty() && !client.last_index) clients_.erase(client_id);
   if (clients_.size() - last_report_count_ <= kMaxLostClientCount) return;
-  has_forgotten_clients_ = true;
-  journal_->put_record(JournalTable::kReports, std::string(kForgottenKey), "");
+  record_forgotten_clients();
   std::erase_if(clients_, [this](const auto& item) {
     if (item.second.last_index || item.second.writer_count > 0) return false;
     journal_->erase_record(JournalTable::kReports, format_client_key(item.first));
@@ -178,8 +190,8 @@ Result<std::shared_ptr<StoredReport>> ResultStore::find_last_report(const Path& 
   const Client client = found != clients_.end() ? found->second : Client();
   if (client.has_lost_report || client.has_lost_writer || (!client.last_index && has_forgotten_clients_)) {
     return make_error(ENODATA,
-                      "the report of this process session's latest write was dropped, or lost with its "
-                      "connection; its outcome is unknown");
+                      "the report of this process session's latest write was dropped, or may be lost with a "
+                      "connection or a front end; its outcome is unknown");
   }
   return client.last_index ? reports_.at(*client.last_index) : find_report(path);
 }

@@ -31,6 +31,9 @@ class ResultStore final : public Subtree {
   // For a write that returned without a response at `return_time`. `operation` is a new number.
   void add_unknown_report(uint64_t operation, std::string_view content, ClientId client_id,
                           TimePoint return_time);
+  // A standby may lack the last reports of its primary, which no write waits for. So after a takeover, a
+  // client has a `last` only once it has written again.
+  void begin_term(uint64_t term);
   // For a write of which only a part has arrived.
   void record_lost_write(ClientId client_id);
   // The result stands for a writable file of a client that may exit before it has passed on an unknown
@@ -56,6 +59,7 @@ class ResultStore final : public Subtree {
   std::shared_ptr<StoredReport> insert_report(uint64_t operation, const ChunkedContent& content,
                                               ClientId client_id, bool is_last);
   void drop_old_reports();
+  void record_forgotten_clients();
   void set_last_index(Client& client, std::optional<uint64_t> index);
   // Saves the client's state in the journal, and forgets a client that has none.
   void save_client(ClientId client_id);
@@ -68,6 +72,7 @@ class ResultStore final : public Subtree {
   uint64_t last_report_bytes_ = 0;  // Of the clients' latest reports.
   size_t last_report_count_ = 0;
   uint64_t next_index_ = 0;  // Continues that of earlier front ends. It is the key in the journal.
+  uint64_t term_ = 0;
   bool has_forgotten_clients_ = false;
   std::shared_ptr<MemoryBudget> budget_;
   std::shared_ptr<StateJournal> journal_;

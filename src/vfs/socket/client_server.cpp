@@ -6,6 +6,7 @@
 #include "base/common/process_state.h"
 #include "runtime/client_protocol/frame.h"
 #include "runtime/client_protocol/unix_socket.h"
+#include "vfs/namespace/result_store.h"
 #include "vfs/socket/client_connection.h"
 
 namespace tgfs {
@@ -33,6 +34,7 @@ class SocketServer final : public ClientServer {
         watch_(context_.loop.watch_descriptor(listener_, [this](bool, bool) { accept_connection(); })),
         retry_timer_(context_.loop.create_timer([this] { watch_->set_interest(true, false); })),
         owner_check_timer_(context_.loop.create_timer([this] { remove_abandoned_groups(); })) {
+    context_.file_system.get_results().begin_term(context_.session.get_term());
     owner_check_timer_->set_expiry(Clock::now() + kOwnerCheckInterval);
   }
 

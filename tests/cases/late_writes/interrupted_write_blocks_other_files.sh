@@ -2,7 +2,6 @@
 # One client's write fails no operation of another client. A node server pauses during a client's write with a `timeout`
 # of 30 s, and that client is killed, as by Ctrl-C. For up to 10 s, the front end then sends no write of any exported
 # file to any node. So another client's write of another file fails, although its only node is healthy.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 
@@ -19,4 +18,4 @@ writer_pid=$!
 wait_until test -s data/sim0/first
 ((!trigger)) || kill -KILL "$writer_pid"
 run_tgfs write nodes/@sim0/files/data/second second
-check_known_issue expect_status 0
+expect_status 0

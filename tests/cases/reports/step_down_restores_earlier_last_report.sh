@@ -4,7 +4,6 @@
 # After the network has returned, `results/last` is the earlier, `complete` report again, without an error.
 # user: root
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/front_end_hosts.sh"
 trigger=1
@@ -25,4 +24,4 @@ expect_output '^partial'
 connect_host primary
 ((!trigger)) || wait_until has_counter primary takeovers 1
 run_command ./on_primary tgfs read results/last
-check_known_issue reject_output '^complete'
+reject_output '^complete'

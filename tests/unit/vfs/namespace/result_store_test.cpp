@@ -80,6 +80,17 @@ TEST_F(ResultStoreTest, WriterOfALostFrontEndHidesLastUntilItsRestore) {
   EXPECT_EQ(find_last(1), number);
 }
 
+TEST_F(ResultStoreTest, TakeoverHidesLastUntilTheNextWrite) {
+  add_report(1);
+  store_->begin_term(1);
+  const uint64_t number = add_report(2);
+  replace_front_end();
+  store_->begin_term(1);
+  EXPECT_EQ(find_last(1), std::nullopt);
+  EXPECT_EQ(find_last(2), number);
+  EXPECT_EQ(find_last(3), std::nullopt);
+}
+
 TEST_F(ResultStoreTest, LateReportOfAnEarlierWriteDoesNotBecomeLast) {
   const TimePoint return_time = Clock::now() - std::chrono::seconds(1);
   const uint64_t number = add_report(1);
