@@ -133,6 +133,12 @@ Result<std::string> Session::create_group(const std::string& selection) {
   return take_string(tgfs_create_group(session_.get(), selection.c_str()));
 }
 
+bool Session::is_remote() const {
+  bool result = false;
+  session_->connection->run_task([&](client_protocol::Channel& channel) { result = channel.is_remote(); });
+  return result;
+}
+
 void Session::share_with_children() {
   session_->connection->run_task([](client_protocol::Channel& channel) {
     channel.add_resource([] { return client_protocol::ShareConnectionRequest{}; });

@@ -75,6 +75,8 @@ class Session {
   Result<std::string> create_group(const std::string& selection);
   // Keeps the files and groups after the exit of this process, until its forked children have exited.
   void share_with_children();
+  // Whether the front end is on another host.
+  bool is_remote() const;
 
  private:
   explicit Session(tgfs_session* session) : session_(session, tgfs_disconnect) {}

@@ -22,6 +22,11 @@
 namespace tgfs::tools {
 namespace {
 
+// A poll that fails for its size would fail again, and omitted batches come with the next one. JSON takes up
+// to six bytes for each, and a link of 2 Mbit/s carries the second size within the default timeout.
+constexpr uint64_t kMaxPollBytes = uint64_t{16} << 20;
+constexpr uint64_t kMaxRemotePollBytes = uint64_t{1} << 20;
+
 struct TailArguments {
   Selection selection;
   std::string file;
@@ -340,7 +345,8 @@ Status print_while_polling(const std::string& lines, std::list<Follower>& follow
 Result<ExitStatus> run_tail(client::Session& session, const TailArguments& arguments) {
   const Result<std::string> path =
       build_export_path(arguments.selection, "follow", arguments.file,
-                        fmt::format(":tail={}:cursor={}", arguments.line_count,
+                        fmt::format(":tail={}:max_bytes={}:cursor={}", arguments.line_count,
+                                    session.is_remote() ? kMaxRemotePollBytes : kMaxPollBytes,
                                     arguments.should_follow ? "resumable" : "snapshot"));
   if (!path) return forward_error(path);
   // In `follow/`, O_CREAT creates nothing: it includes the nodes where the file has yet to appear.

@@ -4,7 +4,6 @@
 # is repeated with the same size, so no line is ever printed again and the link stays saturated. With trigger=0 the same
 # lines arrive on four nodes at a time.
 # timeout: 120
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 mkdir -p hosts/sim{0..31}
@@ -31,4 +30,4 @@ for index in range(32):
     if sys.argv[1] == "0" and index % 4 == 3:
         time.sleep(2)
 END
-poll_until 60 has_lines 64001 lines || check_known_issue fail_case "after 60 s, $(wc -l < lines) of 64001 lines: $(cat errors)"
+poll_until 60 has_lines 64001 lines || fail_case "after 60 s, $(wc -l < lines) of 64001 lines: $(cat errors)"

@@ -3,7 +3,6 @@
 # of 300 KB. `tgfs tail -f` is to print each line through truncation. In JSON, the batches of NUL bytes exceed the front
 # end's budget, and the same poll is repeated forever, so no node's line is printed again, not even that of a node
 # without a hole. With trigger=0 the job writes `>> app.log`, which leaves no hole.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 mkdir -p hosts/sim{0..150}
@@ -30,4 +29,4 @@ tgfs tail -n 1 -f data/app.log 2> errors | grep -Eao --line-buffered '(step|afte
 wait_until has_lines 1 lines
 touch following
 has_later_lines() { (($(grep -c after lines) == 151)); }
-poll_until 40 has_later_lines || check_known_issue fail_case "after 40 s, $(grep -c after lines || true) of 151 lines: $(cat errors)"
+poll_until 40 has_later_lines || fail_case "after 40 s, $(grep -c after lines || true) of 151 lines: $(cat errors)"
