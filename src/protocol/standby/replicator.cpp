@@ -310,9 +310,9 @@ void Replicator::run_tick() {
 
 void Replicator::probe_witnesses() {
   const std::string peer_address = get_peer_address();
-  std::set<std::string_view> excluded_hosts{get_host(self_.address), get_host(peer_address)};
+  std::set<std::string_view> excluded_hosts{get_host(self_.address)};
   // No partition separates two front ends on one host, whose node servers therefore have a vote.
-  if (peer_address.empty() || excluded_hosts.size() == 1) excluded_hosts.clear();
+  if (!peer_address.empty() && !excluded_hosts.insert(get_host(peer_address)).second) excluded_hosts.clear();
   witnesses_.choose_witnesses(excluded_hosts);
   witnesses_.send_probes({coordinator_.get_session().epoch, self_.address});
 }
