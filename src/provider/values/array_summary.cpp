@@ -74,6 +74,13 @@ class ArrayScanner {
     return {};
   }
 
+  // Equal bytes in rows of other lengths are another array.
+  void add_shape(const ArrayPart& part) {
+    add_digest(compute_digest(part.indexes));
+    for (const Dimension& dimension : part.view.dimensions)
+      add_digest(compute_digest(get_bytes(dimension.count.value_or(0))));
+  }
+
   Status finish_block() {
     if (Status status = read_pending_ranges(); !status) return status;
     const std::string_view bytes(reinterpret_cast<const char*>(block_.data()), std::exchange(used_size_, 0));
@@ -219,7 +226,9 @@ Result<std::string> summarize_array(const Array& array, const RangeReader& read_
   MemoryReservation memory(get_process_budget());
   if (const Status status = memory.reserve(3 * kBlockBytes); !status) return forward_error(status);
   ArrayScanner scanner(*array.number, count, read_ranges);
+  const bool is_jagged = array.format_shape().find('*') != std::string::npos;
   for (const ArrayPart& part : array.parts) {
+    if (is_jagged) scanner.add_shape(part);
     if (const Status status = scanner.add_view(part.view); !status) return forward_error(status);
   }
   if (const Status status = scanner.finish_block(); !status) return forward_error(status);

@@ -134,6 +134,21 @@ TEST(SummaryTest, DigestDependsOnElementsAndNotOnGaps) {
   EXPECT_NE(find_field(summarize_view(dense_view), "digest"), find_field(expected, "digest"));
 }
 
+TEST(SummaryTest, DigestDependsOnLengthsOfJaggedRows) {
+  const auto summarize_rows = [&](uint64_t first_length) {
+    const Array array{.number = NumberType{Kind::kFloat, 8},
+                      .parts = {{"[0]", {0, {{first_length, 8}}}}, {"[1]", {0, {{5 - first_length, 8}}}}},
+                      .outer_shape = {2}};
+    const auto read_ones = [](std::span<const Range> /*ranges*/, std::span<std::byte> buffer) {
+      std::ranges::fill(buffer, std::byte{1});
+      return Status();
+    };
+    return summarize_array(array, read_ones).value();
+  };
+  EXPECT_EQ(summarize_rows(2), summarize_rows(2));
+  EXPECT_NE(summarize_rows(2), summarize_rows(3));
+}
+
 TEST(SummaryTest, OrdersHalvesOfEitherSign) {
   constexpr uint16_t kHalf = 0x3800, kOne = 0x3c00, kTwo = 0x4000, kSign = 0x8000;
   const auto expect_extremes = [](std::array<uint16_t, 3> halves, const char* expected) {
