@@ -37,7 +37,7 @@ successive hits with reads in between each had exactly one step of the program, 
 
 The address of a signal handler cannot be read without ptrace. But `abort` calls `raise`, and so do the handlers of Open MPI, UCX and Python's
 `faulthandler` once they have printed the fault. One breakpoint on `raise` and one on MPI's abort thus hold all of these. The node server reads
-the argument, and releases a harmless signal at once.
+the argument, and releases a harmless signal at once. `breakpoint-hits.md` has what replaced this.
 
 Without a handler the kernel ends the process directly. Injecting `rt_sigaction` through ptrace was not built: a tracer that is killed between
 two steps leaves wrong registers, and the job would keep a changed disposition. glibc's `libSegFault.so` was the first remedy, but

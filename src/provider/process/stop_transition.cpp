@@ -94,7 +94,7 @@ StopSignal hold_process(StopEntry& entry, const StopObservation& observation, co
   return confirm_stop(entry, observation);
 }
 
-// Returns whether the caller already had a lease.
+// Returns whether the caller already had a lease in this stop.
 bool add_hit(StopEntry& entry, const StopObservation& observation, const StopEvent& event) {
   // A later hit proves that the process has left the stop, although its signal can look like the marker.
   if (entry.is_confirmed() && entry.confirmation_time < event.hit_time) entry = {};
@@ -110,7 +110,7 @@ bool add_hit(StopEntry& entry, const StopObservation& observation, const StopEve
     entry.holders.erase(lease);
   }
   add_holder(entry, holder);
-  return has_lease;
+  return has_lease && observation.has_own_signal;
 }
 
 void end_session(StopTransition& transition, const StopObservation& observation, const StopEvent& event) {

@@ -36,6 +36,11 @@ static void* repeat_steps(void* argument) {
   return argument;
 }
 
+static void* step_without_pause(void* argument) {
+  while (argument == NULL) take_step();
+  return argument;
+}
+
 int main(void) {
   int pipe_ends[2];
   pthread_t thread;
@@ -51,6 +56,10 @@ int main(void) {
       if (pthread_create(&thread, NULL, repeat_steps, NULL) != 0) return 1;
       spin_for(600);
     }
+    for (int index = 0; strcmp(line, "crowd\n") == 0 && index < 3; ++index) {
+      if (pthread_create(&thread, NULL, step_without_pause, NULL) != 0) return 1;
+    }
+    if (strcmp(line, "leave\n") == 0) pthread_exit(NULL);
     if (strcmp(line, "handle\n") == 0) signal(SIGSEGV, raise_again);
     if (strcmp(line, "fault\n") == 0) write_to_null();
     if (strcmp(line, "abort\n") == 0) abort();

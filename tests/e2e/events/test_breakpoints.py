@@ -111,6 +111,36 @@ def test_new_thread_of_a_spinning_process_is_held(job):
     job.expect_events("1: breakpoint take_step")
 
 
+@pytest.mark.parametrize("has_main_thread", [True, False])
+@run_in_pid_namespace
+def test_hits_of_several_threads_are_one_hold(job, has_main_thread):
+    run_line(job.ranks[1], "crowd")
+    if not has_main_thread:
+        send_line(job.ranks[1], "leave")
+        wait_until(lambda: job.ranks[1].status() == psutil.STATUS_ZOMBIE)
+    job.write_command("break take_step 1h hit", ranks=1)
+    job.expect_events("1: breakpoint take_step")
+    for _ in range(300):
+        job.write_command("release hit", ranks=1)
+        job.expect_events("1: continued", "1: breakpoint take_step")
+    job.write_command("clear", ranks=1)
+    job.write_command("release hit", ranks=1)
+    job.expect_events("1: continued")
+    wait_until_running_freely(job.ranks[1])
+
+
+@run_in_pid_namespace
+def test_breakpoint_ends_after_its_lifetime_unless_it_is_repeated(job):
+    job.write_command("break take_step 1h hit 1h")
+    job.write_command("break take_step 1h hit 100ms", ranks=0)
+    job.expect_events("0: cleared take_step")
+    run_line(job.ranks[0], "step")
+    send_line(job.ranks[1], "step")
+    job.expect_events("1: breakpoint take_step")
+    with pytest.raises(OSError, match="LIFETIME"):
+        job.write_command("break take_step 1h hit 0s")
+
+
 @run_in_pid_namespace
 def test_bad_locations_are_refused_with_the_cause(job):
     assert job.get_refusal("break no_such_function").startswith(

@@ -102,6 +102,8 @@ Status HeldProcess::apply_request(const HolderRequest& request) {
 
 bool HeldProcess::poll_process(bool has_event, const std::string& last_pid) {
   const TimePoint now = Clock::now();
+  // A process can end threads far more often than they should be listed.
+  has_event = has_event && registers_.needs_update();
   if (!has_event && now < poll_time_) return true;
   // All processes share their wake-ups.
   poll_time_ = now + kPollInterval - now.time_since_epoch() % kPollInterval;

@@ -91,12 +91,17 @@ void RegisterSet::remove_registers(absl::FunctionRef<bool(const Site&)> should_r
   }
 }
 
+bool RegisterSet::needs_update() { return !collect_hits().empty() || has_main_register_ended(); }
+
+bool RegisterSet::has_main_register_ended() const {
+  const auto position = registers_.lower_bound({process_.get_pid(), 0});
+  return position != registers_.end() && position->first.first == process_.get_pid() &&
+         position->second.has_ended();
+}
+
 // The execve of another thread first ends the main thread, and then takes over its ID.
 bool RegisterSet::has_executed() {
-  const auto main_register = registers_.lower_bound({process_.get_pid(), 0});
-  has_main_thread_ended_ |= main_register != registers_.end() &&
-                            main_register->first.first == process_.get_pid() &&
-                            main_register->second.has_ended();
+  has_main_thread_ended_ |= has_main_register_ended();
   if (!has_main_thread_ended_) return false;
   const auto stat = process_.read_file("stat").and_then(parse_process_stat);
   return stat && !stat->is_exiting;

@@ -37,6 +37,8 @@ class RegisterSet {
   bool is_empty() const { return registers_.empty(); }
   // Returns each thread's last hit, also of a removed register, until the caller erases it.
   std::map<pid_t, Hit>& collect_hits();
+  // Whether a thread has a hit, or the process may have called execve.
+  bool needs_update();
   bool has_hits() const { return !hits_.empty(); }
 
  private:
@@ -44,6 +46,7 @@ class RegisterSet {
 
   void collect_hit(const Site& site, HardwareBreakpoint& hardware);
   void remove_registers(absl::FunctionRef<bool(const Site&)> should_remove);
+  bool has_main_register_ended() const;
   bool has_executed();
 
   const Process& process_;
