@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "provider/python/attribute_lookup.h"
 #include "provider/python/containers.h"
 
 namespace tgfs::python {
@@ -95,6 +96,22 @@ std::optional<Array> read_numpy_array(ObjectReader& reader, uint64_t object) {
           .starts_with("numpy.");
   return make_array(is_standard && type.byte_order != '>' ? type.code : '-',
                     {fields.data, read_dimensions(reader, fields.rank, fields.lengths, fields.strides, 1)});
+}
+
+// Adds the mask of a numpy.ma.MaskedArray. Without a masked element, it may be a scalar.
+std::optional<Array> add_numpy_mask(ObjectReader& reader, uint64_t object, std::optional<Array> array) {
+  if (!array || !reader.read_type(object).has_flag(kHeapTypeFlag) ||
+      find_attribute(reader, object, "_hardmask") == 0)
+    return array;
+  const uint64_t mask_object = find_attribute(reader, object, "_mask");
+  if (mask_object == 0 || !has_built_in_base(reader, mask_object, "numpy.ndarray")) return array;
+  const auto mask = read_numpy_array(reader, mask_object);
+  if (mask && mask->type_name == "bool" && mask->format_shape() == array->format_shape()) {
+    array->mask = mask->parts.front().view;
+  } else {
+    array->number.reset();
+  }
+  return array;
 }
 
 // A c10::TensorImpl has no stable layout. Its pointer to its Python object shows which one it has.
@@ -191,7 +208,8 @@ std::optional<Array> find_unchecked_array(ObjectReader& reader, uint64_t object)
   const auto read_field = [&](uint64_t index) {
     return reader.read_word(length_address + index * kWordBytes);
   };
-  if (has_built_in_base(reader, object, "numpy.ndarray")) return read_numpy_array(reader, object);
+  if (has_built_in_base(reader, object, "numpy.ndarray"))
+    return add_numpy_mask(reader, object, read_numpy_array(reader, object));
   if (const auto tensor = find_tensor(reader, object)) return read_tensor(reader, *tensor);
   if (has_built_in_base(reader, object, "array.array"))
     return make_contiguous_array(reader.read_value<char>(read_field(3)), read_field(1), read_field(0));

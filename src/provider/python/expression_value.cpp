@@ -136,9 +136,11 @@ class Evaluator {
     if (step.kind != Step::Kind::kSubscripts) return require_object(0, "attribute", quote_json(step.text));
     values::ArrayView& view = array.parts.front().view;
     view.sliced_count = 0;
+    if (array.mask) array.mask->sliced_count = 0;
     for (const values::Subscript& subscript : step.subscripts) {
-      if (const Status status = apply_subscript(view, subscript, kNotation); !status)
-        return forward_error(status);
+      Status status = apply_subscript(view, subscript, kNotation);
+      if (status && array.mask) status = apply_subscript(*array.mask, subscript, kNotation);
+      if (!status) return forward_error(status);
     }
     return array;
   }
@@ -152,9 +154,19 @@ class Evaluator {
         (!is_summary || array.count_elements() <= values::kMaxPausedElementCount))
       reader_.record_buffer_read();
     if (is_summary || !array.number) return request_summary(std::move(array), reader_.get_memory());
+    std::vector<std::optional<uint8_t>> flags;  // Of the mask.
+    if (array.mask) {
+      visit_elements(*array.mask, kNotation, [&](const std::string& /*indexes*/, uint64_t address) {
+        flags.push_back(reader_.get_memory().read_value<uint8_t>(address));
+        return true;
+      });
+    }
+    auto flag = flags.begin();
     std::string bytes(array.number->size, '\0');
     visit_elements(
         view, kNotation, [&, number = *array.number](const std::string& indexes, uint64_t address) {
+          if (flag != flags.end() && *flag++ != 0)
+            return lines_.add_leaf(indexes, flag[-1] ? "--" : "<unreadable>");
           const size_t size =
               reader_.get_memory().read_bytes(address, std::as_writable_bytes(std::span(bytes)));
           return lines_.add_leaf(

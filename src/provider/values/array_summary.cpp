@@ -1,6 +1,7 @@
 #include "provider/values/array_summary.h"
 
 #include <algorithm>
+#include <climits>
 #include <numeric>
 
 #include "base/common/digest.h"
@@ -48,9 +49,14 @@ std::vector<Dimension> merge_dimensions(const ArrayView& view, uint64_t element_
 // Copies elements into blocks, and passes each block to the statistics and the digest.
 class ArrayScanner {
  public:
-  ArrayScanner(NumberType type, uint64_t element_count, const RangeReader& read_ranges)
+  // Gets each block of elements first. It may change them, and returns the bytes that the statistics count.
+  using BlockFilter = std::function<std::string_view(std::span<char> block)>;
+
+  ArrayScanner(NumberType type, uint64_t element_count, const RangeReader& read_ranges,
+               BlockFilter filter_block = {})
       : size_(type.size),
         read_ranges_(read_ranges),
+        filter_block_(std::move(filter_block)),
         block_(std::clamp<uint64_t>(element_count, 1, kBlockBytes / size_) * size_),
         statistics_(make_statistics(type)) {}
 
@@ -83,7 +89,9 @@ class ArrayScanner {
 
   Status finish_block() {
     if (Status status = read_pending_ranges(); !status) return status;
-    const std::string_view bytes(reinterpret_cast<const char*>(block_.data()), std::exchange(used_size_, 0));
+    const std::span block(reinterpret_cast<char*>(block_.data()), std::exchange(used_size_, 0));
+    const std::string_view bytes =
+        filter_block_ ? filter_block_(block) : std::string_view(block.data(), block.size());
     statistics_->add_elements(bytes);
     add_digest(compute_digest(bytes));
     return {};
@@ -91,10 +99,9 @@ class ArrayScanner {
 
   const Statistics& get_statistics() const { return *statistics_; }
   Digest get_digest() const { return digest_; }
-
- private:
   void add_digest(const Digest& digest) { digest_ = compute_digest(get_bytes(std::array{digest_, digest})); }
 
+ private:
   Status read_pending_ranges() {
     if (ranges_.empty()) return {};
     const uint64_t size = std::exchange(pending_size_, 0);
@@ -141,6 +148,7 @@ class ArrayScanner {
 
   const uint64_t size_;  // Of an element.
   const RangeReader& read_ranges_;
+  const BlockFilter filter_block_;
   std::vector<std::byte> block_;
   uint64_t used_size_ = 0;
   std::vector<Range> ranges_;  // Have yet to be read into the last `pending_size_` bytes of `used_size_`.
@@ -151,6 +159,49 @@ class ArrayScanner {
 };
 
 // `position` counts in the order of the scan.
+// The mask of an array, in the order in which an ArrayScanner reads the elements.
+class ElementMask {
+ public:
+  Status read_flags(const ArrayView& mask, const RangeReader& read_ranges) {
+    const uint64_t count = mask.count_elements();
+    if (Status status = memory_.reserve(count / CHAR_BIT); !status) return status;
+    flags_.reserve(count);
+    ArrayScanner scanner({NumberType::Kind::kBoolean, 1}, count, read_ranges, [this](std::span<char> block) {
+      flags_.insert(flags_.end(), block.begin(), block.end());
+      return std::string_view(block.data(), block.size());
+    });
+    return scanner.add_view(mask).and_then([&] { return scanner.finish_block(); }).map([&] {
+      digest = scanner.get_digest();
+    });
+  }
+
+  // Takes the blocks in their order.
+  std::string_view remove_masked_elements(std::span<char> block, size_t element_size) {
+    size_t size = 0;
+    for (size_t offset = 0; offset < block.size(); offset += element_size) {
+      if (flags_[next_position_++]) continue;
+      std::memmove(&block[size], &block[offset], element_size);
+      size += element_size;
+    }
+    return {block.data(), size};
+  }
+
+  // Converts a position among the unmasked elements to one among all.
+  uint64_t find_position(uint64_t unmasked_position) const {
+    for (uint64_t position = 0; position < flags_.size(); ++position) {
+      if (!flags_[position] && unmasked_position-- == 0) return position;
+    }
+    return unmasked_position;
+  }
+
+  Digest digest;
+
+ private:
+  MemoryReservation memory_{get_process_budget()};
+  std::vector<bool> flags_;
+  uint64_t next_position_ = 0;
+};
+
 std::string format_position(const Array& array, uint64_t position) {
   for (const auto& [indexes, view] : array.parts) {
     if (position >= view.count_elements()) {
@@ -218,14 +269,25 @@ Result<std::string> summarize_array(const Array& array, const RangeReader& read_
   std::string text = fmt::format("type: {}\nshape: {}\ncount: {}\n",
                                  escape_control_characters(array.type_name), array.format_shape(), count);
   if (!array.device.empty()) text += fmt::format("device: {}\n", array.device);
-  if (!array.number || !make_statistics(*array.number)) {
+  if (!array.number || !make_statistics(*array.number) ||
+      (array.mask && sort_dimensions(*array.mask) != sort_dimensions(array.parts.front().view))) {
     for (const char* name : {"min", "max", "nan_count", "infinity_count", "digest"})
       text += fmt::format("{}: <unavailable>\n", name);
     return text;
   }
   MemoryReservation memory(get_process_budget());
   if (const Status status = memory.reserve(3 * kBlockBytes); !status) return forward_error(status);
-  ArrayScanner scanner(*array.number, count, read_ranges);
+  ElementMask mask;
+  ArrayScanner::BlockFilter filter_block;
+  if (array.mask) {
+    if (const Status status = mask.read_flags(*array.mask, read_ranges); !status)
+      return forward_error(status);
+    filter_block = [&, size = array.number->size](std::span<char> block) {
+      return mask.remove_masked_elements(block, size);
+    };
+  }
+  ArrayScanner scanner(*array.number, count, read_ranges, filter_block);
+  if (array.mask) scanner.add_digest(mask.digest);
   const bool is_jagged = array.format_shape().find('*') != std::string::npos;
   for (const ArrayPart& part : array.parts) {
     if (is_jagged) scanner.add_shape(part);
@@ -239,7 +301,8 @@ Result<std::string> summarize_array(const Array& array, const RangeReader& read_
       fmt::format("nan_count: {}\ninfinity_count: {}\n", statistics.nans.count, statistics.infinities.count);
   for (const auto& [name, found] : {std::pair("nan", statistics.nans), {"infinity", statistics.infinities}}) {
     if (found.count != 0)
-      text += fmt::format("first_{}: {}\n", name, format_position(array, found.first_position));
+      text += fmt::format("first_{}: {}\n", name,
+                          format_position(array, mask.find_position(found.first_position)));
   }
   return text + fmt::format("digest: {:016x}{:016x}\n", scanner.get_digest().high, scanner.get_digest().low);
 }

@@ -24,6 +24,8 @@ struct Array {
   std::vector<ArrayPart> parts;       // Each count is known.
   std::vector<uint64_t> outer_shape;  // Of `parts`. UINT64_MAX for a length that varies.
   std::string device;                 // Of a tensor.
+  std::optional<ArrayView>
+      mask;  // For a single part. Has a byte for each element, which hides it unless it is 0.
 
   bool operator==(const Array&) const = default;
   // Returns UINT64_MAX after an overflow.
