@@ -1,4 +1,4 @@
-// Wrappers such as `script`, `nsenter` and `unshare` stop themselves when their child stops, and then await a
+// Wrappers such as `script`, `nsenter` and `runuser` stop themselves when their child stops, and then await a
 // SIGCONT of their own. Takes no mutex.
 #pragma once
 
