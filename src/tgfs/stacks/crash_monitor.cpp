@@ -39,6 +39,8 @@ constexpr Duration kStartDuration = 10s;
 constexpr Duration kMaxStartWait = 3s;
 constexpr Duration kStartPollInterval = 100ms;
 constexpr Duration kMaxExitDelay = 3s;
+// For the ends that a launcher's reaction may have overtaken.
+constexpr Duration kFailureDelay = 300ms;
 // The errors of `break` that last.
 constexpr std::array<std::string_view, 7> kRefusals{"EACCES", "EPERM",  "ENOMEM", "EOPNOTSUPP",
                                                     "ENOSPC", "EMFILE", "EINVAL"};
@@ -61,8 +63,9 @@ class JobEvents {
   // if it has neither failed nor succeeded.
   std::optional<bool> run() {
     // No event is read meanwhile, but none is lost.
-    while (!refresh_ranks(/*drains_events=*/false) && Clock::now() < start_time_ + kMaxStartWait)
-      std::this_thread::sleep_for(kStartPollInterval);
+    while (!refresh_ranks(/*drains_events=*/false) && !is_closed_ &&
+           (Clock::now() < start_time_ + kMaxStartWait || (!events_ && is_session_busy_)))
+      wait_for(kStartPollInterval);
     for (TimePoint refresh_time = Clock::now(); events_ && read_events(*events_);) {
       if (has_reported_ || Clock::now() < refresh_time) continue;
       refresh_ranks(/*drains_events=*/true);
@@ -70,14 +73,17 @@ class JobEvents {
     }
     if (has_reported_) return true;
     if (is_closed_ || exit_count_ == 0) return std::nullopt;
-    if (const auto& termination = tracker_.get_termination()) {
-      print_diagnostic(fmt::format("{}: rank {} {}", options_.job, termination->first_member,
-                                   describe_event(*termination)));
-    } else if (tracker_.has_unknown_status()) {
+    if (!unseen_ranks_.empty()) {
+      print_diagnostic(fmt::format("{}: {} had exited before the watch found the job, with an unknown status",
+                                   options_.job, format_ranks(unseen_ranks_)));
+    }
+    if (const auto termination = tracker_.get_termination()) {
+      print_diagnostic(fmt::format("{}: {}", options_.job, format_failure(*termination, "")));
+    } else if (const auto& sets = tracker_.get_members_without_status(); !sets.empty()) {
       print_diagnostic(
-          fmt::format("{}: the exit status of some ranks is unknown, because their launcher "
-                      "took it first; Linux 6.15 keeps it",
-                      options_.job));
+          fmt::format("{}: the exit status of some ranks is unknown: {}. Linux withholds it if a rank is not "
+                      "dumpable, and before 6.15 if its launcher takes it first",
+                      options_.job, fmt::join(sets, ",")));
     } else {
       return false;
     }
@@ -91,21 +97,49 @@ class JobEvents {
   bool refresh_ranks(bool drains_events) {
     auto list = open_rank_list(session_, options_);
     const auto ranks = list.and_then(tools::read_report);
+    is_session_busy_ =
+        !ranks && is_transient_failure(ranks.error().code) && ranks.error().code != EHOSTUNREACH;
     if (!ranks) return ranks.error().code == ENOENT;
     const uint64_t live_count = count_members(ranks->get_members("ok"));
     if (live_count == 0) return true;
-    if (!events_ || live_count > member_count_ - exit_count_ || is_stale_) {
+    if (!events_ || live_count + exit_count_ + unreachable_count_ > member_count_ || is_stale_ ||
+        has_replaced_wrapper()) {
       auto events = session_.open_file(options_.format_selection(options_.ranks) + ":format=json/events");
       if (events && events_ && drains_events) read_events(*events_);
+      is_session_busy_ = !events && is_transient_failure(events.error().code);
       if (events) {
+        if (!events_ || (exit_count_ == 0 && !unseen_ranks_.empty()))
+          unseen_ranks_ = ranks->document.value("missing_members", "");
         events_ = std::move(*events);
+        ranks_ = std::move(*list);
+        unreachable_count_ = 0;
         member_count_ = live_count;
         exit_count_ = 0;
         is_stale_ = false;
       }
     }
     if (state_.options.holds_crashes && !has_reported_ && !is_closed_) prepare_crash();
-    return ranks->problems.empty();
+    return ranks->problems.empty() && !is_session_busy_;
+  }
+
+  // A wrapper stands for its rank until it starts its program.
+  bool has_replaced_wrapper() {
+    const auto report =
+        ranks_ && unreachable_count_ == 0 ? tools::read_report(*ranks_) : make_error(ENOENT, "");
+    return report && std::ranges::count(report->problems, "ESTALE", &tools::Problem::error_name) > 0;
+  }
+
+  // Whether `events_` has an exit that was not read.
+  bool has_unread_exit() {
+    const auto report = ranks_ ? tools::read_report(*ranks_) : make_error(ENOENT, "");
+    return report &&
+           count_members(report->get_members("ok")) + exit_count_ + unreachable_count_ < member_count_;
+  }
+
+  void wait_for(Duration duration) {
+    set_busy(false);
+    std::this_thread::sleep_for(duration);
+    set_busy(true);
   }
 
   void prepare_crash() {
@@ -132,27 +166,50 @@ class JobEvents {
 
   // Returns whether more events may follow.
   bool read_events(client::File& file) {
+    bool may_continue = add_events(file);
+    if (has_reported_ || !tracker_.get_failure()) return may_continue;
+    if (may_continue && !tracker_.has_certain_failure()) {
+      wait_for(kFailureDelay);
+      if (!is_closed_ && has_unread_exit()) may_continue = add_events(file);
+    }
+    const std::optional<RankEvent> failure = is_closed_ ? std::nullopt : tracker_.get_failure();
+    if (failure && !std::exchange(has_reported_, true)) report_failure(*failure, file);
+    return may_continue;
+  }
+
+  // The same, for one read.
+  bool add_events(client::File& file) {
     if (is_closed_) return false;
     set_busy(false);
     const auto result = tools::read_report(file);
     set_busy(true);
-    if (is_closed_ || !result) return !is_closed_ && result.error().code == ETIMEDOUT;
+    if (is_closed_ || (!result && !is_transient_failure(result.error().code))) return false;
+    if (!result) {
+      wait_for(kStartPollInterval);
+      return true;
+    }
+    ++result_count_;
     member_count_ = result->get_member_count();
     is_stale_ = std::ranges::count(result->problems, "ESTALE", &tools::Problem::error_name) > 0;
     for (const nlohmann::json& item : result->document.at("result")) {
-      const RankEvent event{item.at("kind"), item.at("detail"), item.at("members"), item.at("first_member"),
-                            item.at("first_time")};
+      const RankEvent event{item.at("kind"),         item.at("detail"),     item.at("members"),
+                            item.at("first_member"), item.at("first_time"), result_count_};
       tracker_.add_event(event);
       if (event.is_exit()) exit_count_ += count_members(event.members);
     }
-    const std::optional<RankEvent> failure = tracker_.get_failure();
-    if (failure && !std::exchange(has_reported_, true)) report_failure(*failure, file);
-    // The exits of the other members cannot be seen.
-    return exit_count_ < count_members(result->get_members("ok")) || exit_count_ == 0;
+    // A node that returns still has its members' exits. Those of other failed members cannot be seen.
+    unreachable_count_ = 0;
+    for (const tools::Problem& problem : result->problems) {
+      if (problem.error_name == "ETIMEDOUT" || problem.error_name == "EHOSTUNREACH")
+        unreachable_count_ += count_members(problem.members);
+    }
+    return exit_count_ < count_members(result->get_members("ok")) || exit_count_ == 0 ||
+           (unreachable_count_ > 0 && !has_reported_);
   }
 
   void report_failure(const RankEvent& failure, client::File& events) {
-    const std::string host = events.find_nodes(failure.first_member).value_or("");
+    const std::string host =
+        failure.first_member.empty() ? "" : events.find_nodes(failure.first_member).value_or("");
     if (!state_.options.holds_crashes)
       return print_diagnostic(fmt::format("{}: {}", options_.job, format_failure(failure, host)));
     if (const std::lock_guard lock(state_.mutex); std::exchange(state_.is_reporting, true)) return;
@@ -175,8 +232,13 @@ class JobEvents {
   const Options options_;
   const TimePoint start_time_ = Clock::now();
   std::optional<client::File> events_;
+  std::optional<client::File> ranks_;  // The same processes.
   uint64_t member_count_ = 0;
   uint64_t exit_count_ = 0;
+  uint64_t unreachable_count_ = 0;
+  uint64_t result_count_ = 0;
+  std::string unseen_ranks_;  // Those that were missing at the open of `events_`, before any exit.
+  bool is_session_busy_ = false;
   bool is_stale_ = false;  // A node server has restarted since the open of `events_`.
   FailureTracker tracker_;
   std::optional<TimedSample> last_sample_;
@@ -202,6 +264,10 @@ void monitor_job(const std::shared_ptr<CrashMonitor::SharedState>& state, const 
 }
 
 }  // namespace
+
+bool is_transient_failure(int code) {
+  return std::ranges::count(std::array{ETIMEDOUT, EHOSTUNREACH, ENOMEM, EBUSY, EAGAIN}, code) > 0;
+}
 
 bool has_started_crash_threads() { return has_started_thread; }
 

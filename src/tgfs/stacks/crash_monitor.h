@@ -17,6 +17,9 @@ struct CrashOptions {
   bool awaits_hold_end = false;  // The session ends with the watch, and its holds with it.
 };
 
+// Whether the error of a call says only that the session is busy or briefly unreachable.
+bool is_transient_failure(int code);
+
 // Such a thread may be blocked in a read, so the process must then exit without static destructors.
 bool has_started_crash_threads();
 

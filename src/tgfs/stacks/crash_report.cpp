@@ -61,10 +61,13 @@ Report make_empty_report(const Options& options) {
 }  // namespace
 
 std::string format_failure(const RankEvent& failure, const std::string& host) {
+  const std::string remark = failure.remark.empty() ? "" : "; " + failure.remark;
+  if (failure.first_member.empty())
+    return fmt::format("{} {}{}", format_ranks(failure.members), describe_event(failure), remark);
   const std::string others =
       failure.members == failure.first_member ? "" : ", as the first of " + failure.members;
-  return fmt::format("rank {}{}{} {}{}", failure.first_member, host.empty() ? "" : " on ", host,
-                     describe_event(failure), others);
+  return fmt::format("rank {}{}{} {}{}{}", failure.first_member, host.empty() ? "" : " on ", host,
+                     describe_event(failure), others, remark);
 }
 
 Report build_crash_report(client::Session& session, const Options& options, const RankEvent& failure,
@@ -87,7 +90,7 @@ Report build_crash_report(client::Session& session, const Options& options, cons
   }
   const RangeSet rank = report->rank_names.parse_set(failure.first_member);
   const auto has_rank = [&](const StackClass& stack_class) {
-    return stack_class.ranks.get_values().includes(rank);
+    return !rank.empty() && stack_class.ranks.get_values().includes(rank);
   };
   if (const auto held =
           failure.is_held() ? read_held_stack(session, options, failure.first_member) : std::nullopt) {

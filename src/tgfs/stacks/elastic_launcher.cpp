@@ -34,7 +34,9 @@ Result<std::optional<ElasticLauncher>> ElasticLauncher::find(client::Session& se
     path = fmt::format("nodes/{}/proc/{}", find_field(status->data, "node").value_or(""),
                        find_field(status->data, "parent_pid").value_or(""));
     const auto command = session.read_file(path + "/cmdline");
-    if (!command && !ignore_absence(command.error())) return forward_error(command);
+    // Every user may read `cmdline`, so only a credential refuses it.
+    if (!command && (command.error().code == EACCES || !ignore_absence(command.error())))
+      return forward_error(command);
     if (!command || !RE2::PartialMatch(command->data, *kLauncherCommand)) continue;
     auto file = session.open_file(path + "/status");
     if (!file) return ignore_absence(file.error());

@@ -50,6 +50,7 @@ class Watcher {
       if (!waited) return forward_error(waited);
       if (const auto status = handle_crash()) return *status;
       const auto listing = target_.list_jobs();
+      if (!listing && is_transient_failure(listing.error().code)) continue;
       if (!listing) return forward_error(listing);
       update_monitors(*listing);
       const Result<bool> may_have_ranks = sample_jobs();
@@ -78,6 +79,7 @@ class Watcher {
       if (Status status = check_interruption(); !status) return status;
       if (!is_searching) continue;
       const auto listing = target_.list_jobs();
+      if (!listing && is_transient_failure(listing.error().code)) continue;
       if (!listing || !std::ranges::includes(listed_jobs_, listing->jobs)) break;
     }
     return check_interruption();
@@ -155,8 +157,7 @@ class Watcher {
         sample->verdict = diagnosis::Verdict::kStalled;
       const int code = sample ? 0 : sample.error().code;
       // Ranks are ambiguous while they run a subcommand. One unreadable step leaves the others watched.
-      const bool is_transient =
-          code == ENOENT || code == EHOSTUNREACH || code == ETIMEDOUT || code == ENOTUNIQ;
+      const bool is_transient = code == ENOENT || code == ENOTUNIQ || is_transient_failure(code);
       if (!sample && !is_transient && !target_.has_all_steps()) return forward_error(sample);
       // The membership of a group is fixed, whereas a listed job can get further ranks.
       may_have_ranks |= code != ENOENT || !options_.group;

@@ -2,7 +2,6 @@
 # A rank's wrapper script sets up its environment for 3 s, and then starts the program as its child. `watch --crash`
 # runs from the start. The program aborts 12 s later. `watch` must report the held crash and exit with 6, and not leave
 # the rank stopped for the 60 s of its hold.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 ulimit -c 0
@@ -27,5 +26,5 @@ sleep 0.5
 wait_until test -e is_crashing
 poll_until 20 grep -q 'exit status of watch' watch.log || true
 run_command bash -c 'cat watch.log; tgfs read jobs/job/0/status | grep -E "^(command|state)"'
-check_known_issue expect_output 'while it was held'
-check_known_issue expect_output 'exit status of watch: 6'
+expect_output 'while it was held'
+expect_output 'exit status of watch: 6'

@@ -5,7 +5,6 @@
 # rank 1, and exits with 6.
 # user: root
 # packages: libfaketime
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 
@@ -41,5 +40,5 @@ start_host node2 "-$trigger" 1
 
 (sleep 3; echo TERM > signal.0; sleep 0.3; echo KILL > signal.1) &
 run_tgfs watch job
-check_known_issue expect_status 0
-check_known_issue expect_output 'rank 0 was killed by SIGTERM'
+expect_status 0
+expect_output 'rank 0 was killed by SIGTERM'

@@ -1,7 +1,6 @@
 #!/bin/bash
 # The launcher reaps each rank as soon as it has exited with status 7. From Linux 6.15 on, `events` has every exit
 # status; without it, `watch` misses the failure and exits with 0. In the control, the launcher reaps at the end.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 [[ $(printf '%s\n' 6.15 "$(uname -r)" | sort -V | head -1) == 6.15 ]] || exit 0
@@ -35,5 +34,5 @@ for attempt in {1..20}; do
   tgfs events "job$attempt" > events.log || true
   touch may_reap
   output=$(< events.log)
-  check_known_issue reject_output ': exited$'
+  reject_output ': exited$'
 done

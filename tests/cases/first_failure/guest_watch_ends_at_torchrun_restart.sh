@@ -2,7 +2,6 @@
 # A guest watches a PyTorch job, and torchrun restarts the ranks, as after a change of its nodes. `watch` follows the
 # restart, or exits with 1 because it cannot read the launcher; 0 means that the job has ended. The guest's `watch`
 # exits with 0 while the job goes on. With trigger=0 the owner watches.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 cat > torchrun << 'END'
@@ -32,6 +31,6 @@ if ((trigger)); then options=(--connect guest.tgfs); fi
 sleep 3
 touch restart
 sleep 20
-has_job || check_known_issue fail_case "setup: the job has not restarted"
+has_job || fail_case "setup: the job has not restarted"
 [[ ! -e watch_status || $(< watch_status) == 1 ]] ||
-  check_known_issue fail_case "expected a running watch or exit status 1 while the job runs, got exit status $(< watch_status)"
+  fail_case "expected a running watch or exit status 1 while the job runs, got exit status $(< watch_status)"

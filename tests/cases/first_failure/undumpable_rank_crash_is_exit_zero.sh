@@ -2,7 +2,6 @@
 # A rank clears its dumpable flag with prctl, as libraries that hold keys do, and later dies of SIGSEGV. Linux shows the
 # exit code of such a zombie as 0 in /proc/PID/stat. `events` must not report `exited 0`, and `watch` must not report a
 # successful end with exit status 0. An event without a status is accepted.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 ulimit -c 0
@@ -41,8 +40,8 @@ wait "$events_pid" || true
 watch_status=0
 wait "$watch_pid" || watch_status=$?
 wait_until test -s wait_statuses
-check_known_issue expect_equal 'wait statuses of the ranks' '0 11' "$(< wait_statuses)"
+expect_equal 'wait statuses of the ranks' '0 11' "$(< wait_statuses)"
 output="$(cat events.log watch.log; echo "exit status of watch: $watch_status")"
 echo "$output"
-check_known_issue reject_output '^(0-1|1): exited 0'
-check_known_issue expect_output 'exit status of watch: [16]|status of some ranks is unknown'
+reject_output '^(0-1|1): exited 0'
+expect_output 'exit status of watch: [16]|status of some ranks is unknown'

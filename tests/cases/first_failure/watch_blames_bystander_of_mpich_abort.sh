@@ -3,7 +3,6 @@
 # and names rank 2 or no single rank as the first failure, but not a healthy rank that the launcher killed afterwards.
 # The order of the exits varies, so the job runs three times. With trigger=0 the library is Open MPI.
 # packages: libmpich-dev libopenmpi-dev mpich openmpi-bin
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 library=openmpi
@@ -32,6 +31,6 @@ for run_index in 1 2 3; do
   (sleep 3; touch should_fail) &
   run_tgfs watch --after 30s
   wait $launcher_pid || true
-  check_known_issue expect_status 6
-  check_known_issue reject_output 'rank [01345] (on \S+ )?(was killed|exited)'
+  expect_status 6
+  reject_output 'rank [01345] (on \S+ )?(was killed|exited)'
 done

@@ -2,7 +2,6 @@
 # Rank 3 of an MPICH job dies of SIGSEGV while the others wait in a barrier, and mpiexec then kills them with SIGKILL.
 # No daemon has a fault. `watch` must name rank 3 as the first failure, and not a rank that the launcher killed.
 # packages: mpich libmpich-dev
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 ulimit -c 0
@@ -35,8 +34,8 @@ for attempt in {1..12}; do
   wait_until test -e ready
   (sleep 1.5; touch may_crash; sleep 0.5; kill "$launcher_pid" 2> /dev/null || true) &
   run_tgfs watch
-  check_known_issue expect_status 6
+  expect_status 6
   has_output 'rank 3 .*SIGSEGV' || failures+=("$output;")
   wait || true
 done
-check_known_issue expect_equal "wrong reports (${#failures[@]} of 12)" '' "${failures[*]}"
+expect_equal "wrong reports (${#failures[@]} of 12)" '' "${failures[*]}"

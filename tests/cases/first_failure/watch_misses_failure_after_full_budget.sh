@@ -3,7 +3,6 @@
 # leaks descriptors of `ctl` until it is refused, and exits 6 s later. One read of `events` gets ENOMEM meanwhile, which
 # silently ends the watch's event thread until the next round, up to 30 s later. A rank that is killed in that time is
 # missed, and the watch exits with 0, as for a job that has succeeded. With trigger=0 the client opens 100.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 compile_c program << 'END'
@@ -30,7 +29,7 @@ os._exit(0)
 END
 sleep 2
 run_tgfs stacks job
-check_known_issue expect_status 0
+expect_status 0
 kill -KILL "${rank_pids[2]}"
 sleep 1
 touch job_has_failed
@@ -38,4 +37,4 @@ exit_status=0
 wait "$watch_pid" || exit_status=$?
 output=$(cat watch.txt)
 echo "watch exited with status $exit_status: $output"
-check_known_issue expect_status '[16]'
+expect_status '[16]'

@@ -1,7 +1,6 @@
 #!/bin/bash
 # A rank's wrapper script sets up its environment for 3 s, runs the program as its child, and then cleans up. `watch`
 # runs from the start. The program dies of SIGSEGV 12 s later. `watch` must name that rank and exit with 6.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 ulimit -c 0
@@ -21,5 +20,5 @@ start_session
 start_job 1 ./wrapper.sh
 sleep 0.5
 run_tgfs watch job
-check_known_issue expect_status 6
-check_known_issue expect_output 'rank 0 .*SIGSEGV'
+expect_status 6
+expect_output 'rank 0 .*SIGSEGV'

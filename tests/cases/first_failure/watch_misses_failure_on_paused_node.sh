@@ -2,7 +2,6 @@
 # A job has one rank on each of two nodes. While the node server of n2 is paused for 12 s, rank 0 on n1 exits with 0,
 # and then rank 1 on n2 exits with 3. `events` keeps that exit, so `watch` must name rank 1 and exit with 6.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program << 'END'
@@ -32,5 +31,5 @@ wait_until tgfs read jobs/job/@0-1/status > /dev/null 2>&1
   signal_node n2 CONT
 ) &
 run_tgfs watch job
-check_known_issue expect_status 6
-check_known_issue expect_output 'rank 1 .*exited with status 3'
+expect_status 6
+expect_output 'rank 1 .*exited with status 3'

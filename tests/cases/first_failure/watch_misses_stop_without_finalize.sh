@@ -3,7 +3,6 @@
 # and fails. `tgfs watch` names rank 2, instead of only a healthy rank that mpirun terminated. With trigger=0 the
 # statement is `stop 1`.
 # packages: gfortran libopenmpi-dev openmpi-bin
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 stop_code=1
@@ -32,5 +31,5 @@ launcher_pid=$!
 wait_until has_lines 3 log
 (sleep 3; touch should_fail) &
 run_tgfs watch
-if wait $launcher_pid; then check_known_issue fail_case 'setup: expected mpirun to fail'; fi
-check_known_issue expect_output '[Rr]ank 2 '
+if wait $launcher_pid; then fail_case 'setup: expected mpirun to fail'; fi
+expect_output '[Rr]ank 2 '

@@ -2,7 +2,6 @@
 # Rank 3 exits with status 1. Its launcher then kills the other ranks, 100 ms later, with SIGKILL in the first job and
 # with SIGTERM in the second. The node server is paused for 1 s around that time. `watch` must name rank 3 and exit with
 # 6, or say that the order is unknown: a paused daemon cannot make a result wrong.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 cat > launcher.py << 'END'
@@ -38,4 +37,4 @@ for signal_name in SIGKILL SIGTERM; do
     failures+=("$signal_name: exit status $exit_status: $output;")
   fi
 done
-check_known_issue expect_equal 'wrong reports' '' "${failures[*]}"
+expect_equal 'wrong reports' '' "${failures[*]}"

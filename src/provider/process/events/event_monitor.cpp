@@ -28,14 +28,28 @@ struct PidfdInfo {
 };
 constexpr unsigned long kPidfdGetInfo = _IOWR(0xFF, 11, PidfdInfo);
 
-// Returns -1 if the parent has reaped the process, and the kernel is older than 6.15.
+// Returns -1 if the parent has reaped the process and the kernel is older than 6.15, or if the zombie is not
+// dumpable.
 int read_wait_status(const Process& process, const FileDescriptor& pidfd) {
-  if (const auto stat = process.read_stat(); stat && stat->is_zombie())
-    return static_cast<int>(stat->exit_code);
-  PidfdInfo info;
-  const bool is_known =
-      ioctl(pidfd.get(), kPidfdGetInfo, &info) == 0 && (info.mask & PidfdInfo::kExitFlag) != 0;
-  return is_known ? info.exit_code : -1;
+  constexpr Duration kMaxReapingTime = 100ms;
+  if (const auto stat = process.read_stat(); stat && stat->is_zombie()) {
+    // `stat` shows 0 to a reader who may not read this link.
+    char byte = 0;
+    if (stat->exit_code != 0 || readlinkat(process.get_directory(), "ns/pid", &byte, 1) >= 0)
+      return static_cast<int>(stat->exit_code);
+    if (errno == EACCES && process.read_stat().value_or(ProcessStat()).is_zombie()) return -1;
+  }
+  // While the parent reaps the process, neither has the status.
+  int missing_count = 0;
+  for (const TimePoint deadline = Clock::now() + kMaxReapingTime; Clock::now() < deadline;
+       std::this_thread::sleep_for(50us)) {
+    PidfdInfo info;
+    const bool has_info = ioctl(pidfd.get(), kPidfdGetInfo, &info) == 0;
+    if (has_info && (info.mask & PidfdInfo::kExitFlag) != 0) return info.exit_code;
+    // Linux 6.13 and 6.14 give ESRCH for good.
+    if (!has_info && (errno != ESRCH || ++missing_count > 3)) break;
+  }
+  return -1;
 }
 
 // Returns nothing if the state is in transition or cannot be read, and ESRCH after the exit.

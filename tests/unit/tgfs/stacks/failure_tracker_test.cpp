@@ -43,5 +43,36 @@ TEST(FailureTrackerTest, FaultIsAFailureEvenIfItsHostsClockIsAhead) {
             "called MPI_Abort");
 }
 
+RankEvent make_end(const std::string& members, const std::string& detail, double time,
+                   uint64_t result_index) {
+  return {detail.starts_with("SIG") ? "killed" : "exited",
+          detail,
+          members,
+          members.substr(0, 1),
+          time,
+          result_index};
+}
+
+RankEvent find_failure(const std::vector<RankEvent>& events) {
+  FailureTracker tracker;
+  for (const RankEvent& event : events) tracker.add_event(event);
+  return tracker.get_failure().value_or(RankEvent{.members = "none"});
+}
+
+TEST(FailureTrackerTest, OnlyEvidenceOrdersTwoEnds) {
+  EXPECT_EQ(find_failure({make_end("0", "SIGTERM", 2, 1), make_end("1", "SIGKILL", 1, 2)}).members, "none");
+  EXPECT_EQ(find_failure({make_end("0-2", "SIGTERM", 1, 1), make_end("3", "1", 1.0001, 1)}).members, "3");
+  EXPECT_EQ(find_failure({make_end("1", "SIGKILL", 1, 1), make_end("3", "SIGSEGV", 2, 2)}).members, "3");
+}
+
+TEST(FailureTrackerTest, UnorderedCandidatesAreAllNamed) {
+  const RankEvent kills =
+      find_failure({make_end("1", "SIGKILL", 1, 1), make_end("2-3", "SIGKILL", 1.001, 2)});
+  EXPECT_EQ(kills.members, "1,2-3");
+  EXPECT_EQ(kills.first_member, "");
+  EXPECT_EQ(find_failure({make_end("1", "SIGKILL", 1, 1), make_end("0", "1", 1.1, 2)}).remark,
+            "rank 1 was killed by SIGKILL, and the order is unknown");
+}
+
 }  // namespace
 }  // namespace tgfs::stacks
