@@ -1,5 +1,6 @@
 #include "tgfsd/joining_daemon.h"
 
+#include "provider/exports/inode_state.h"
 #include "provider/exports/temporary_name.h"
 #include "runtime/session/session_key.h"
 #include "tgfsd/runtime.h"
@@ -7,6 +8,7 @@
 namespace tgfs {
 namespace {
 
+constexpr Duration kCommitStallTimeout = std::chrono::seconds(10);
 constexpr Duration kCleanupTimeout = std::chrono::seconds(1);
 
 // Runs a state machine, and reports the daemon's readiness once the front end has accepted its join.
@@ -78,6 +80,7 @@ class JoiningDaemon {
   }
 
   [[noreturn]] void exit_process(const Status& status) {
+    finish_commits(kCommitStallTimeout);
     remove_temporary_files(kCleanupTimeout);
     if (on_readiness_) {
       on_readiness_(status ? make_error(ECANCELED, "stopped before it reached the front end")

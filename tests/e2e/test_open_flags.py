@@ -88,17 +88,20 @@ def test_truncation_and_append_imply_creation(cluster, root, tmp_path, read_copi
     assert read_copies() == {b""}
 
 
-def test_appends_appear_at_each_commit(cluster, root, read_copies):
+def test_appends_appear_at_once_unless_they_repeat_the_file(cluster, root, read_copies):
     with (cluster.mount / root / GROUP_PATH).open("ab", buffering=0) as file:
         file.write(b"a")
-        assert read_copies() == {b""}
-        os.fsync(file.fileno())
-        file.write(b"b")
         assert read_copies() == {b"a"}
-    assert read_copies() == {b"ab"}
+        file.write(b"b")
+        assert read_copies() == {b"ab"}
+    with (cluster.mount / root / GROUP_PATH).open("ab", buffering=0) as file:
+        file.write(b"ab")
+        assert read_copies() == {b"ab"}
+        file.write(b"c")
+        assert read_copies() == {b"ababc"}
     descriptor = os.open(file.name, os.O_WRONLY | os.O_APPEND | os.O_SYNC)
-    os.write(descriptor, b"c")
-    assert read_copies() == {b"abc"}
+    os.write(descriptor, b"ababc")
+    assert read_copies() == {b"ababc" * 2}
     os.close(descriptor)
 
 

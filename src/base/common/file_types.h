@@ -16,6 +16,9 @@ inline constexpr uint64_t kMaxReadBytes = uint64_t{64} << 20;
 // The most that one write takes. It is below the size at which the kernel splits a FUSE write.
 inline constexpr uint64_t kMaxWriteBytes = uint64_t{512} << 10;
 
+// An append that repeats less than this, and less than the whole file, is not staged: a log repeats lines.
+inline constexpr uint64_t kMinRepetitionBytes = 4096;
+
 inline constexpr uint32_t kDefaultPermissions = 0666;
 
 // Only `nodes/NODE/links/` has symbolic links. See make_links_directory.
@@ -56,6 +59,15 @@ struct FileVersion {
               birth_nanoseconds, link_target, permissions)
 };
 
+// What `stat` shows of a group of real files.
+struct GroupSummary {
+  int64_t earliest_nanoseconds =
+      0;                         // The modification time of the oldest member; at most 0 if one gives none.
+  bool may_have_content = true;  // Unless every member is known to be empty.
+
+  TGFS_FIELDS(earliest_nanoseconds, may_have_content)
+};
+
 // How a file of `follow/` is read. See docs/follow.md.
 enum class CursorMode : uint8_t { kPlain, kResumable, kSnapshot };
 
@@ -64,12 +76,14 @@ struct ByteRange {
   uint64_t length = UINT64_MAX;
   bool is_tail = false;          // Selects the last `length` bytes; `offset` is 0.
   bool is_version = false;       // Selects the encoded FileVersion of a real file instead of its bytes.
-  bool is_time = false;          // Selects the modification time of a real file, in decimal nanoseconds.
+  bool is_time = false;          // Selects the encoded GroupSummary of a real file.
   bool is_line_aligned = false;  // A tail that starts inside a line includes the start of that line.
   CursorMode cursor_mode = CursorMode::kPlain;
+  // A descriptor of one real file awaits these bytes. Its node records whether it has reached the end.
+  bool is_tracked = false;
 
   bool operator==(const ByteRange&) const = default;
-  TGFS_FIELDS(offset, length, is_tail, is_version, is_time, is_line_aligned, cursor_mode)
+  TGFS_FIELDS(offset, length, is_tail, is_version, is_time, is_line_aligned, cursor_mode, is_tracked)
 };
 
 // A flag of `open` for a single real file: writes at consecutive offsets collect a new content, and an empty
@@ -91,6 +105,7 @@ enum class WriteMode : uint8_t {
   kCheckAccess,  // Fails if kOpen would.
   kOpen,         // Creates a missing file. With `should_truncate`, later changes are staged until kCommit.
   kOpenExclusively,  // As kOpen, but fails with EEXIST if the name exists. See `creation_token`.
+  kPrepareCommit,    // Fails if kCommit would be refused, and changes no file.
   kCommit,           // Moves the staged bytes into the file's inode.
   kDiscard,          // Drops them, and fails. `may_stage` says that the call has only staged.
   kResize,           // Sets the size to `offset`.
@@ -116,15 +131,19 @@ struct WriteRequest {
   uint64_t sequence_number = 0;
   bool is_continuation = false;
   bool needs_earlier_requests = false;  // Fails unless all earlier requests of the open have succeeded.
-  // The data may await kCommit. Without this, an append commits those before it, and so does a write that
-  // differs from the file's old content.
+  // The data may await a later request. Without this, an append commits those before it, and so does a write
+  // that differs from the file's old content.
   bool may_stage = false;
-  bool is_append_only = false;            // For kOpen.
+  bool may_end_call = false;  // The caller may get its success next, so a staged append must not be dropped.
+  bool may_repeat_file = false;     // A kAppend is staged while the open's appends repeat the file.
+  bool is_deferred = false;         // This kCommit follows the return of the last close.
+  bool should_undo_append = false;  // This kDiscard removes the open's appends, unless others follow them.
+  bool is_append_only = false;      // For kOpen.
   std::optional<uint64_t> expected_size;  // kResize fails with ESPIPE if the file has another size.
   // Unless 0, marks a new file until the next kOpen, so that members that share the directory recognize it.
   uint64_t creation_token = 0;
-  uint64_t range_size = 0;  // Unless 0, a kAppend is staged while the open's appends repeat the file.
-  // The staged appends of the calls that have succeeded. A member that fails this request commits them.
+  uint64_t range_size = 0;
+  // The size of the open's appends that have succeeded. A member that fails this request commits only those.
   uint64_t confirmed_append_size = 0;
   int64_t modification_seconds = 0;
   int64_t modification_nanoseconds = 0;     // May be UTIME_NOW.
@@ -142,9 +161,10 @@ struct WriteRequest {
   }
 
   TGFS_FIELDS(data, mode, offset, creation_permissions, should_truncate, should_sync, needs_replacement,
-              sequence_number, is_continuation, needs_earlier_requests, may_stage, is_append_only,
-              expected_size, creation_token, range_size, confirmed_append_size, modification_seconds,
-              modification_nanoseconds, lease_owner, open_lease_owners)
+              sequence_number, is_continuation, needs_earlier_requests, may_stage, may_end_call,
+              may_repeat_file, is_deferred, should_undo_append, is_append_only, expected_size, creation_token,
+              range_size, confirmed_append_size, modification_seconds, modification_nanoseconds, lease_owner,
+              open_lease_owners)
 };
 
 enum class OpenMode : uint8_t {

@@ -66,10 +66,13 @@ uint64_t count_request_bytes(const Path& path) {
 }
 
 FileContent select_earliest_time(Collector& collector, bool is_complete) {
-  uint64_t time = is_complete ? UINT64_MAX : 0;
-  for (const auto& content : collector.get_contents())
-    time = std::min(time, parse_leading_number(content.bytes.view));
-  return {make_bytes(std::to_string(time))};
+  GroupSummary group{is_complete ? INT64_MAX : 0, !is_complete};
+  for (const auto& content : collector.get_contents()) {
+    const GroupSummary member = decode_value<GroupSummary>(content.bytes.view).value_or(GroupSummary());
+    group.earliest_nanoseconds = std::min(group.earliest_nanoseconds, member.earliest_nanoseconds);
+    group.may_have_content |= member.may_have_content;
+  }
+  return {make_bytes(encode_value(group))};
 }
 
 // Returns what makes the content of a single file partial.

@@ -53,6 +53,9 @@ class GroupManager final : public GroupService {
   }
   void close_group(GroupHandle handle) override;
   std::string format_members(GroupHandle handle) override;
+  bool has_lost_member(GroupHandle handle) override {
+    return !(handles_.at(handle).membership->nodes & coordinator_.get_roster().get_failed_daemons()).empty();
+  }
   Undecided get_undecided(GroupHandle handle) override { return handles_.at(handle).membership->undecided; }
   JobSurvey get_survey(GroupHandle handle) override { return handles_.at(handle).membership->survey; }
   std::string format_nodes(GroupHandle handle, const NameSet& members) override;

@@ -143,6 +143,8 @@ class GroupService {
   virtual void close_group(GroupHandle handle) = 0;
   // Returns the folded names of the members.
   virtual std::string format_members(GroupHandle handle) = 0;
+  // Returns whether the node of a member is down or suspect now.
+  virtual bool has_lost_member(GroupHandle /*handle*/) { return false; }
   // Returns what the open of the group did not decide.
   virtual Undecided get_undecided(GroupHandle handle) = 0;
   virtual JobSurvey get_survey(GroupHandle handle) = 0;
@@ -154,7 +156,7 @@ class GroupService {
   // any front end of the lineage. Cancels an earlier read. Returns ESRCH after the exit of every member.
   virtual void read_events(GroupHandle handle, std::string_view cursor, Callback<EventResult> on_done) = 0;
   // Returns the unfiltered bytes of a group's only member, or that member's error. With `range.is_time`,
-  // returns the earliest time of any number of members, or 0 unless all have answered.
+  // returns the GroupSummary of any number of members.
   virtual void read_file(GroupHandle handle, const ByteRange& range, Callback<FileContent> on_done) = 0;
   // An error, such as a bad `ctl` command or an oversized write, means that nothing was sent.
   virtual void write_group(GroupHandle handle, WriteRequest request, Callback<Report> on_done) = 0;

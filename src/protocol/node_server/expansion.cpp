@@ -305,6 +305,9 @@ class PathWalker {
                              : make_error(EISDIR, "'{}' is a directory", format_components(path_));
     }
     if (Status status = claim_source_ranks(*entry); !status) return status;
+    if (options_.mode == OpenMode::kWrite) {
+      if (Status status = entry->pin_for_writing(blocking_); !status) return status;
+    }
     if (!is_exclusive_ && !is_file(*entry)) {
       const auto job = entry->describe_job(blocking_);
       if (!job) return ignore_absence(job.error());

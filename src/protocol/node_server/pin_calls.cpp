@@ -70,6 +70,10 @@ Result<Bytes> PinCalls::run_call(size_t index, Blocking blocking) {
   }
   if ((*file)->get_attributes().type != FileType::kFile)
     return make_error(EISDIR, "'{}' is a directory", path_text_);
+  if (const Status status =
+          operation_.mode == OpenMode::kWrite ? (*file)->pin_for_writing(blocking) : Status();
+      !status)
+    return forward_error(status);
   files_[index] = std::move(*file);
   return Bytes{};
 }

@@ -118,6 +118,8 @@ class Entry {
   // As `read`, for a real file of any size, which passes parts of at most kMaxPartBytes. After EWOULDBLOCK,
   // the caller discards the parts.
   virtual Status read_parts(const ByteRange& range, Blocking blocking, const PartVisitor& visit);
+  // Ends an open with OpenMode::kWrite, for a file that only a descriptor for writing can pin.
+  virtual Status pin_for_writing(Blocking /*blocking*/) { return {}; }
   // An error means that the write had no effect, except EINPROGRESS: it may have had a partial effect.
   virtual Status write(const WriteRequest& request, Blocking blocking);
   // As write, for a `break`. A write that lacks answers has no effect, and sets a continuation.

@@ -36,11 +36,6 @@ Status allocate_range(const FileDescriptor& file, uint64_t offset, uint64_t size
                                                                        : make_system_error("ftruncate");
 }
 
-bool has_bytes(const Inode& inode, std::string_view data, uint64_t offset) {
-  Result<FileReader> reader = FileReader::open_inode(inode, Blocking::kAllowed);
-  return reader && reader->read_bytes(offset, data.size()) == data;
-}
-
 Status resize_file(const FileDescriptor& file, const WriteRequest& request) {
   if (const off_t size = lseek(file.get(), 0, SEEK_END);
       std::cmp_not_equal(request.expected_size.value_or(size), size))
@@ -55,10 +50,10 @@ Status resize_file(const FileDescriptor& file, const WriteRequest& request) {
 Status FileWriter::apply_request(const WriteRequest& request) {
   if (request.mode == WriteMode::kSync) return sync_file();
   if (request.mode == WriteMode::kSetTime) return set_modification_time(request);
-  if (request.mode == WriteMode::kSetPermissions) return set_permissions(request.creation_permissions);
+  if (request.mode == WriteMode::kSetPermissions) return set_permissions(request);
   if (!request.is_continuation) has_call_effect_ = false;
   const bool is_dependent = request.is_continuation || request.needs_earlier_requests;
-  if (!is_dependent) staged_.reset();
+  if (!is_dependent) discard_writes({});
   if (!is_dependent ||
       (request.mode == WriteMode::kOpenExclusively && !status_ && status_.error().code == EEXIST))
     status_ = {};
@@ -67,43 +62,59 @@ Status FileWriter::apply_request(const WriteRequest& request) {
   sequence_number_ = request.sequence_number;
   if (status_) status_ = apply_part(request);
   if (status_) return {};
-  commit_confirmed_appends(request.confirmed_append_size);
-  staged_.reset();
+  discard_writes(request);
   new_file_.reset();
   if (!has_call_effect_ || status_.error().code == EINPROGRESS) return status_;
   return make_error(EINPROGRESS, "{}, after earlier parts of the write", status_.error().message);
 }
 
 // As in a local file, the failure of a call does not undo the earlier ones.
-void FileWriter::commit_confirmed_appends(uint64_t size) {
-  if (size == 0 || !has_staged_writes()) return;
-  const Status status =
-      staged_->set_size(std::min(size, staged_->get_size())).and_then([this] { return commit_writes(); });
-  status_ = make_error(EINPROGRESS, "{}; appending the earlier writes {}", status_.error().message,
-                       status ? "succeeded" : "failed: " + status.error().message);
+void FileWriter::discard_writes(const WriteRequest& request) {
+  if (!has_staged_writes() && (!appender_ || !request.should_undo_append)) return;
+  const auto lock = state_->lock_inode();
+  replacement_.reset();
+  const Result<bool> has_effect = request.should_undo_append
+                                      ? appender_->undo_appends(request)
+                                      : appender_->commit_confirmed_appends(request.confirmed_append_size);
+  if (status_ || has_effect == false) return;
+  status_ = make_error(EINPROGRESS, "{}; {}", status_.error().message,
+                       has_effect ? "the file has the earlier appends" : has_effect.error().message);
 }
 
 uint64_t FileWriter::predict_size(uint64_t size) const {
-  if (!has_staged_writes()) return size;
-  return staged_->get_size() + (staged_->get_kind() == StagedWrites::Kind::kAppend ? size : 0);
+  if (replacement_ && !replacement_->is_superseded()) return replacement_->get_size();
+  return size + (appender_ ? appender_->get_pending_size() : 0);
 }
 
-Status FileWriter::commit_writes() {
-  if (!staged_) return {};
-  if (staged_->get_kind() == StagedWrites::Kind::kAppend) StagedWrites::commit_replacements(ordering_key_);
-  // After a failure, `staged_` repeats it.
-  return staged_->commit_writes().map([this] {
-    staged_.reset();
-    has_call_effect_ = true;
-  });
+Status FileWriter::commit_before_read() {
+  const auto lock = state_->lock_inode();
+  // The read has no expiry of its own.
+  const Status status = commit_writes({});
+  if (!status) replacement_.reset();
+  return status ? status : status_ = status;
+}
+
+Status FileWriter::prepare_commit(const WriteRequest& request) {
+  if (!replacement_) return {};
+  state_->commit_earlier_appends();
+  // No copy has started on a descriptor without any use.
+  return replacement_->prepare_commit(request, !has_data(request.mode) && !request.is_deferred &&
+                                                   state_->has_unfinished_reader(abandoned_reader_count_));
+}
+
+Status FileWriter::commit_writes(const WriteRequest& request) {
+  if (!has_staged_writes()) return appender_->commit_appends();
+  const Status status = replacement_ ? prepare_commit(request).and_then([&] {
+    return state_->commit_replacement(*std::exchange(replacement_, nullptr), request);
+  })
+                                     : appender_->commit_appends();
+  has_call_effect_ |= status.has_value();
+  return status;
 }
 
 Status FileWriter::apply_part(const WriteRequest& request) {
   if (request.needs_replacement && !is_replaced_)
     return make_error(EIO, "the file keeps its old content, because the write that replaces it failed");
-  // Another open may have committed the bytes.
-  if (Status status = has_staged_writes() ? Status() : commit_writes(); !status) return status;
-  if (request.mode == WriteMode::kCommit) return commit_writes();
   if (request.mode == WriteMode::kDiscard)
     return make_error(ECANCELED, "not written, because the write could not reach every member");
   if (request.mode == WriteMode::kCheckAccess) return check_write_access();
@@ -112,76 +123,91 @@ Status FileWriter::apply_part(const WriteRequest& request) {
   // With O_TRUNC, a replacement is repeated for the members that missed it.
   if (is_replacement && !(is_replaced_ && request.should_truncate)) return replace_file(request);
   if (Status status = open_inode(request); !status) return status;
-  if (request.mode == WriteMode::kOpen) return open_for_writes(request);
-  const bool is_append = request.mode == WriteMode::kAppend;
-  const bool is_repetition = is_append && request.range_size > 0 && track_repetition(request.data);
-  const bool may_stage = request.may_stage || is_repetition;
-  if (!staged_ && is_append && may_stage) start_staging(StagedWrites::Kind::kAppend);
-  return staged_ ? stage_change(request, may_stage) : change_in_place(request);
+  const auto lock = state_->lock_inode();
+  return apply_in_place(request);
 }
 
-// Returns whether the appends so far, and `data`, repeat the file from its start. An append of a file to
-// itself does, and must find the file's end.
-bool FileWriter::track_repetition(std::string_view data) {
-  const Inode& inode = *file_.get_inode();
-  const bool is_repetition =
-      repeated_size_ && !inode.is_pseudo_file() && has_bytes(inode, data, *repeated_size_);
-  repeated_size_ = is_repetition ? std::optional(*repeated_size_ + data.size()) : std::nullopt;
-  return is_repetition;
+Status FileWriter::apply_in_place(const WriteRequest& request) {
+  if (request.mode == WriteMode::kPrepareCommit) return prepare_commit(request);
+  if (request.mode == WriteMode::kCommit) return commit_writes(request);
+  if (request.mode == WriteMode::kOpen) return open_for_writes(request);
+  Status status;
+  if (request.mode == WriteMode::kAppend && !replacement_) {
+    status = appender_->append_data(request).map([this](bool has_effect) { has_call_effect_ |= has_effect; });
+  } else {
+    status = replacement_ ? Status() : commit_writes(request);
+    state_->commit_earlier_appends();
+    // For one file, the other replacement has done the truncation, as in `> FILE 2> FILE`.
+    if (replacement_ && replacement_->is_superseded() && replacement_->get_size() == 0 &&
+        !request.may_stage && has_data(request.mode)) {
+      replacement_.reset();
+      return apply_in_place(request);
+    }
+    if (status) status = replacement_ ? stage_change(request) : change_in_place(request);
+  }
+  return status && request.should_sync && !has_staged_writes() ? mark_unknown(sync_file()) : status;
 }
 
 Status FileWriter::open_inode(const WriteRequest& request) {
-  if (Status status = file_.get_inode() ? Status() : create_file(request.creation_permissions); !status)
-    return status;
+  if (Status status = file_.get_inode() ? Status() : create_file(request); !status) return status;
   if (writable_ && writable_->get_inode() == file_.get_inode()) return {};
   return WritableInode::open_inode(file_.get_inode()).map([this](auto writable) {
     writable_ = std::move(writable);
+    state_ = InodeState::share_state(file_.get_inode());
+    appender_ = std::make_unique<FileAppender>(lookup_.target->parent->inode, writable_, state_);
+    replacement_.reset();
   });
 }
 
 Status FileWriter::open_for_writes(const WriteRequest& request) {
-  // Opens that truncate one file would erase each other's commits, so they write in place.
-  if (request.should_truncate && !StagedWrites::commit_replacements(ordering_key_))
-    start_staging(StagedWrites::Kind::kReplacement);
-  return writable_->change_file(request.is_append_only, [&](const FileDescriptor& file) -> Status {
+  Status status = writable_->change_file(request.is_append_only, [&](const FileDescriptor& file) {
     if (std::exchange(has_creation_token_, false)) set_access_time(file, {0, UTIME_NOW});
-    if (!request.should_truncate || staged_ || file_.get_inode()->is_pseudo_file()) return {};
-    return ftruncate(file.get(), 0) == 0 ? Status() : make_system_error("ftruncate");
+    return Status();
   });
+  // Each write to a pseudo file is a command, whose error its caller needs at once.
+  if (!status || !request.should_truncate || file_.get_inode()->is_pseudo_file()) return status;
+  state_->commit_earlier_appends();
+  abandoned_reader_count_ = state_->get_abandoned_reader_count();
+  replacement_ = std::make_shared<StagedReplacement>(lookup_.target->parent->inode, writable_);
+  state_->add_replacement(replacement_);
+  return replacement_->start_replacement(request);
 }
 
-// Each write to a pseudo file is a command, whose error its caller needs at once.
-void FileWriter::start_staging(StagedWrites::Kind kind) {
-  if (!file_.get_inode()->is_pseudo_file())
-    staged_ = StagedWrites::create_for(kind, ordering_key_, lookup_.target->parent->inode, writable_);
-}
-
-Status FileWriter::stage_change(const WriteRequest& request, bool may_stage) {
-  const bool is_replacement = staged_->get_kind() == StagedWrites::Kind::kReplacement;
-  if (is_replacement && request.mode == WriteMode::kResize) return staged_->set_size(request.offset);
-  if (is_replacement && request.mode == WriteMode::kAllocate)
-    return staged_->set_size(std::max(staged_->get_size(), request.offset + request.range_size));
-  const uint64_t offset = request.mode == WriteMode::kAppend ? staged_->get_size() : request.offset;
+Status FileWriter::stage_change(const WriteRequest& request) {
+  const uint64_t size = replacement_->get_size();
+  if (request.mode == WriteMode::kResize) return replacement_->set_size(request, request.offset);
+  if (request.mode == WriteMode::kAllocate)
+    return replacement_->set_size(request, std::max(size, request.offset + request.range_size));
+  const uint64_t offset = request.mode == WriteMode::kAppend ? size : request.offset;
   // A copy of a file onto itself only repeats its bytes, and must still find the rest.
-  const bool should_stage = is_replacement ? may_stage || has_bytes(*file_.get_inode(), request.data, offset)
-                                           : request.mode == WriteMode::kAppend;
-  if (!should_stage) return commit_writes().and_then([&] { return change_in_place(request); });
-  if (Status status = staged_->write_data(request.data, offset); !status) return status;
-  if (is_replacement || may_stage) return {};
-  return commit_writes().and_then([&] { return request.should_sync ? mark_unknown(sync_file()) : Status(); });
+  const Result<bool> should_wait =
+      request.may_stage ? true : has_bytes(*file_.get_inode(), request.data, offset);
+  if (!should_wait) return forward_error(should_wait);
+  const Status status = replacement_->write_data(request, offset);
+  if (*should_wait) return status;
+  if (status) return commit_writes(request);
+  // On a full disk, the truncation makes room.
+  if (status.error().code != ENOSPC && status.error().code != EDQUOT) return status;
+  return commit_writes(request).and_then([&] { return apply_in_place(request); });
 }
 
 // Keeps the inode, because a job may be appending to it.
 Status FileWriter::change_in_place(const WriteRequest& request) {
-  StagedWrites::commit_replacements(ordering_key_);
-  const bool is_append = request.mode == WriteMode::kAppend;
-  return writable_->change_file(is_append, [&](const FileDescriptor& file) {
-    Status status = request.mode == WriteMode::kResize ? resize_file(file, request)
-                    : request.mode == WriteMode::kAllocate
-                        ? allocate_range(file, request.offset, request.range_size)
-                        : write_at_offset(file.get(), request.data, is_append ? 0 : request.offset);
+  const auto change = [&](const FileDescriptor& file) {
+    Status status = request.check_expiry();
+    if (!status) return status;
+    status = request.mode == WriteMode::kResize ? resize_file(file, request)
+             : request.mode == WriteMode::kAllocate
+                 ? allocate_range(file, request.offset, request.range_size)
+                 : write_at_offset(file.get(), request.data, request.offset);
     has_call_effect_ |= status.has_value();
-    return status && request.should_sync ? sync_descriptor(file) : status;
+    return status;
+  };
+  const uint64_t end = request.offset + request.range_size + request.data.size();
+  return state_->change_range(*writable_, end, change, [&](StagedBytes& content) {
+    if (request.mode == WriteMode::kResize) return content.set_size(request.offset);
+    if (request.mode == WriteMode::kAllocate) return content.set_size(std::max(content.get_size(), end));
+    return content.write_data(request.data, request.offset);
   });
 }
 
@@ -195,23 +221,25 @@ Status FileWriter::replace_file(const WriteRequest& request) {
   }
   Status status = new_file_->write_data(request.data, request.offset);
   if (!status || request.mode == WriteMode::kStage) return status;
-  return std::exchange(new_file_, nullptr)->install_file([&](const InodePointer& inode) {
+  return std::exchange(new_file_, nullptr)->install_file(request, [&](const InodePointer& inode) {
     file_.record_replacement(inode, request.arrival_time);
     is_replaced_ = true;
   });
 }
 
-Status FileWriter::create_file(mode_t permissions) {
+Status FileWriter::create_file(const WriteRequest& request) {
+  if (Status status = request.check_expiry(); !status) return status;
   const Inode& directory = *lookup_.target->parent->inode;
   const std::string& name = lookup_.target->name;
-  const FileDescriptor file(
-      openat(directory.get_descriptor(), name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, permissions));
+  const FileDescriptor file(openat(directory.get_descriptor(), name.c_str(),
+                                   O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, request.creation_permissions));
   if (!file && errno != EEXIST) return make_system_error("create");
   return pin_new_file(directory, name, file);
 }
 
 Status FileWriter::create_exclusively(const WriteRequest& request) {
   if (has_creation_token_) return {};
+  if (Status status = request.check_expiry(); !status) return status;
   // O_EXCL follows no symbolic link.
   const Inode& directory = *lookup_.directory->inode;
   const FileDescriptor file(openat(directory.get_descriptor(), lookup_.name.c_str(),
@@ -248,21 +276,23 @@ Status FileWriter::check_write_access() const {
 }
 
 Status FileWriter::set_modification_time(const WriteRequest& request) {
-  if (Status status = file_.get_inode() ? Status() : create_file(request.creation_permissions); !status)
-    return status;
+  if (Status status = file_.get_inode() ? Status() : create_file(request); !status) return status;
   const timespec time{request.modification_seconds, request.modification_nanoseconds};
   // Only the owner may set one time alone.
   const std::array<timespec, 2> times{time.tv_nsec == UTIME_NOW ? time : timespec{0, UTIME_OMIT}, time};
   const std::string path = fmt::format("/proc/self/fd/{}", file_.get_inode()->get_descriptor());
+  if (Status status = request.check_expiry(); !status) return status;
   return utimensat(AT_FDCWD, path.c_str(), times.data(), 0) == 0 ? Status() : make_system_error("utimensat");
 }
 
-Status FileWriter::set_permissions(mode_t permissions) {
+Status FileWriter::set_permissions(const WriteRequest& request) {
+  const mode_t permissions = request.creation_permissions;
   if (!writable_) return make_error(EIO, "the open of the file has failed");
   // As a local descriptor does, this open stays writable.
   if (Status status = (permissions & S_IWUSR) == 0 ? writable_->keep_descriptors() : Status(); !status)
     return status;
-  return writable_->get_inode()->set_permissions(permissions);
+  return request.check_expiry().and_then(
+      [&] { return writable_->get_inode()->set_permissions(permissions); });
 }
 
 Status FileWriter::sync_file() const {

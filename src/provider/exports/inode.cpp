@@ -84,14 +84,8 @@ Result<InodePointer> Inode::pin_path(int directory_descriptor, const std::string
   Result<FileDescriptor> descriptor =
       open_path(directory_descriptor, path, flags | O_PATH | O_CLOEXEC, blocking);
   if (!descriptor) return forward_error(descriptor);
-  // Linux allocates the lowest free number, so the highest ones stay free for `resume` and for links.
-  const int limit = getdtablesize();
-  if (descriptor->get() >= limit - std::min(limit / 4, kMaxReservedDescriptorCount)) {
-    return make_error(EMFILE,
-                      "{}: open files use their share of the node server's {} descriptors; close files, or "
-                      "raise `ulimit -Hn`",
-                      path, limit);
-  }
+  if (const Status status = check_descriptor_reserve(*descriptor, path); !status)
+    return forward_error(status);
   const MountKind mount_kind = get_mount_kind(descriptor->get());
   if (mount_kind != MountKind::kLocal && blocking == Blocking::kForbidden) return make_would_block_error();
   struct stat status {};
@@ -253,6 +247,32 @@ Result<std::string> FileReader::read_cached_bytes(uint64_t offset, uint64_t leng
     count = preadv(file_.get(), &buffer, 1, static_cast<off_t>(offset));
   if (count != std::ssize(content)) return make_would_block_error();
   return content;
+}
+
+Result<bool> has_bytes(const Inode& inode, std::string_view data, uint64_t offset) {
+  Result<FileReader> reader = FileReader::open_inode(inode, Blocking::kAllowed);
+  if (!reader) return reader.error().code == EACCES ? Result<bool>(false) : forward_error(reader);
+  return reader->read_bytes(offset, data.size()).map([&](const std::string& bytes) { return bytes == data; });
+}
+
+Result<struct stat> fetch_status(int descriptor) {
+  struct statx fields {};
+  if (statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE | STATX_MTIME, &fields) != 0)
+    return make_system_error("statx");
+  struct stat status {};
+  status.st_size = static_cast<off_t>(fields.stx_size);
+  status.st_mtim = {fields.stx_mtime.tv_sec, fields.stx_mtime.tv_nsec};
+  return status;
+}
+
+// Linux allocates the lowest free number, so the reserve is the highest ones.
+Status check_descriptor_reserve(const FileDescriptor& descriptor, std::string_view name) {
+  const int limit = getdtablesize();
+  if (descriptor.get() < limit - std::min(limit / 4, kMaxReservedDescriptorCount)) return {};
+  return make_error(EMFILE,
+                    "{}: open files use their share of the node server's {} descriptors; close files, or "
+                    "raise `ulimit -Hn`",
+                    name, limit);
 }
 
 void run_detached(const std::function<void()>& cleanup) {

@@ -100,6 +100,17 @@ class FileReader {
   std::optional<std::string> loaded_content_;
 };
 
+// Returns whether the file has `data` at `offset`. One without read permission is no copy's source, and
+// counts as different.
+Result<bool> has_bytes(const Inode& inode, std::string_view data, uint64_t offset);
+
+// Returns only the size and the modification time, for which a network file system asks its server.
+Result<struct stat> fetch_status(int descriptor);
+
+// Returns EMFILE if `descriptor` is one of those that stay free for `resume` and for links. `name` is the
+// file's.
+Status check_descriptor_reserve(const FileDescriptor& descriptor, std::string_view name);
+
 // Runs `cleanup` on a new thread, for a destructor that must not block.
 void run_detached(const std::function<void()>& cleanup);
 

@@ -64,9 +64,20 @@ Status visit_parts(FileReader& reader, const ByteRange& range, Blocking blocking
   return {};
 }
 
+GroupSummary summarize_file(const struct stat& status) {
+  constexpr int64_t kMaxSeconds = INT64_MAX / 1'000'000'000 - 1;
+  const int64_t seconds = std::clamp<int64_t>(status.st_mtim.tv_sec, -kMaxSeconds, kMaxSeconds);
+  return {seconds * 1'000'000'000 + status.st_mtim.tv_nsec, status.st_size > 0};
+}
+
 class RegularFile final : public ExportedEntry {
  public:
   using ExportedEntry::ExportedEntry;
+  RegularFile(const RegularFile&) = delete;
+  RegularFile& operator=(const RegularFile&) = delete;
+  ~RegularFile() override {
+    if (is_unfinished_) reader_state_->remove_unfinished_reader(/*is_abandoned=*/true);
+  }
 
   std::optional<uint64_t> get_size() const override {
     const InodePointer& inode = get_lookup().target->inode;
@@ -80,14 +91,20 @@ class RegularFile final : public ExportedEntry {
 
   Result<Bytes> read(const ByteRange& range, Blocking blocking) override {
     if (!file_.get_inode()) return make_not_found_error(get_lookup().name);
+    // A copy calls fstat before it opens its destination.
+    if (range.is_tracked && !reader_state_) track_reader(/*is_unfinished=*/true);
     if (range.is_version || range.is_time) {
       return file_.get_inode()->read_status(blocking).map([&](struct stat status) {
         if (writer_) status.st_size = static_cast<off_t>(writer_->predict_size(status.st_size));
-        return make_bytes(range.is_time ? std::to_string(count_nanoseconds(status.st_mtim))
+        return make_bytes(range.is_time ? encode_value(summarize_file(status))
                                         : encode_value(file_.get_inode()->make_version(status)));
       });
     }
-    return use_reader(range, blocking, [&](FileReader& reader) { return read_range(reader, range); });
+    Result<Bytes> content =
+        use_reader(range, blocking, [&](FileReader& reader) { return read_range(reader, range); });
+    if (range.is_tracked && (content || content.error().code != EWOULDBLOCK))
+      track_reader(!content || !content->view.empty());
+    return content;
   }
 
   Status read_parts(const ByteRange& range, Blocking blocking, const PartVisitor& visit) override {
@@ -100,11 +117,28 @@ class RegularFile final : public ExportedEntry {
   Status write(const WriteRequest& request, Blocking blocking) override {
     if (request.mode != WriteMode::kSync && !get_lookup().is_writable) return make_read_only_error();
     if (blocking == Blocking::kForbidden) return make_would_block_error();
-    if (!writer_) writer_ = std::make_unique<FileWriter>(get_lookup(), file_, get_ordering_key());
+    if (!writer_) writer_ = std::make_unique<FileWriter>(get_lookup(), file_);
     return writer_->apply_request(request);
   }
 
+  Status pin_for_writing(Blocking blocking) override {
+    if (!get_lookup().is_writable || !file_.get_inode() || !file_.get_inode()->is_on_fuse()) return {};
+    if (blocking == Blocking::kForbidden) return make_would_block_error();
+    writer_ = std::make_unique<FileWriter>(get_lookup(), file_);
+    std::ignore = writer_->open_inode({});  // The first write repeats a failure, and reports it.
+    return {};
+  }
+
  private:
+  // See StagedReplacement::prepare_commit.
+  void track_reader(bool is_unfinished) {
+    if (writer_) return;
+    if (!reader_state_) reader_state_ = InodeState::share_state(file_.get_inode());
+    if (std::exchange(is_unfinished_, is_unfinished) == is_unfinished) return;
+    is_unfinished ? reader_state_->add_unfinished_reader()
+                  : reader_state_->remove_unfinished_reader(/*is_abandoned=*/false);
+  }
+
   // A pseudo file keeps its descriptor, because the kernel continues one version of the content only there.
   template <typename Function>
   auto use_reader(const ByteRange& range, Blocking blocking, const Function& read_content)
@@ -112,7 +146,7 @@ class RegularFile final : public ExportedEntry {
     // An open reads its own writes.
     if (writer_ && writer_->has_staged_writes()) {
       if (blocking == Blocking::kForbidden) return make_would_block_error();
-      if (Status status = writer_->commit_writes(); !status) return forward_error(status);
+      if (Status status = writer_->commit_before_read(); !status) return forward_error(status);
     }
     if (pseudo_file_reader_ && blocking == Blocking::kForbidden) return make_would_block_error();
     if (pseudo_file_reader_ && range.offset > 0) return read_content(*pseudo_file_reader_);
@@ -128,6 +162,8 @@ class RegularFile final : public ExportedEntry {
   std::optional<FileReader> pseudo_file_reader_;
   PinnedFile file_{get_ordering_key(), get_lookup().target->inode};
   std::unique_ptr<FileWriter> writer_;
+  std::shared_ptr<InodeState> reader_state_;
+  bool is_unfinished_ = false;
 };
 
 }  // namespace

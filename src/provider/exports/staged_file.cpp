@@ -84,8 +84,10 @@ Status StagedFile::try_copy_target_access() const {
   }
   if (!S_ISREG((*original)->get_status().st_mode))
     return make_error(EINVAL, "'{}' is not a regular file", target_->name);
-  // A rename needs no permission on the file that it replaces, so the check is explicit.
-  if (faccessat(get_directory_descriptor(), target_->name.c_str(), W_OK, 0) != 0 && errno != ENOENT)
+  // A rename needs no permission on the file that it replaces, so the check is explicit. One that has
+  // appeared since the open may be another member's copy of a read-only file.
+  if (target_->inode && faccessat(get_directory_descriptor(), target_->name.c_str(), W_OK, 0) != 0 &&
+      errno != ENOENT)
     return make_system_error(target_->name);
   return copy_access_rights(**original, file_);
 }
@@ -102,7 +104,8 @@ Status StagedFile::write_data(std::string_view data, uint64_t offset) {
   return {};
 }
 
-Status StagedFile::install_file(const std::function<void(const InodePointer&)>& on_renamed) {
+Status StagedFile::install_file(const WriteRequest& request,
+                                const std::function<void(const InodePointer&)>& on_renamed) {
   if (const Status status = copy_target_access(); !status) return forward_error(status);
   if (fsync(file_.get()) != 0) return make_system_error("fsync");
   const int directory = get_directory_descriptor();
@@ -115,6 +118,7 @@ Status StagedFile::install_file(const std::function<void(const InodePointer&)>& 
   }
   Result<InodePointer> inode = Inode::pin_path(directory, name_->get_text(), O_NOFOLLOW, Blocking::kAllowed);
   if (!inode) return forward_error(inode);
+  if (Status status = request.check_expiry(); !status) return status;
   if (renameat(directory, name_->get_text(), directory, target_->name.c_str()) != 0)
     return make_system_error("rename");
   on_renamed(*inode);

@@ -36,7 +36,8 @@ class StagedFile {
   Status write_data(std::string_view data, uint64_t offset);
   // Flushes the content to storage, renames it to the target, calls `on_renamed` and flushes the directory.
   // After an error other than EINPROGRESS, the target is unchanged.
-  Status install_file(const std::function<void(const InodePointer&)>& on_renamed);
+  Status install_file(const WriteRequest& request,
+                      const std::function<void(const InodePointer&)>& on_renamed);
 
  private:
   explicit StagedFile(LocationPointer target) : target_(std::move(target)) {}

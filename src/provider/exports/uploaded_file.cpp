@@ -107,7 +107,7 @@ class UploadedFile final : public ExportedEntry {
                         end);
     Status status = upload_->staged->write_data(data, begin);
     if (!status || end < header_.size) return status;
-    return std::exchange(upload_->staged, nullptr)->install_file([&](const InodePointer& inode) {
+    return std::exchange(upload_->staged, nullptr)->install_file(request, [&](const InodePointer& inode) {
       file_.record_replacement(inode, request.arrival_time);
     });
   }

@@ -1,5 +1,7 @@
 #include "provider/exports/writable_inode.h"
 
+#include "provider/exports/staged_file.h"
+
 namespace tgfs {
 
 Result<std::shared_ptr<WritableInode>> WritableInode::open_inode(const InodePointer& inode) {
@@ -39,6 +41,17 @@ Status WritableInode::change_file(bool is_append,
   if (Status status = change(*file); !status) return status;
   // A network file system reports a failed write at the close.
   return mark_unknown(close(file->release()) == 0 ? Status() : make_system_error("close"));
+}
+
+Result<uint64_t> WritableInode::append_data(std::string_view data) const {
+  off_t end = 0;
+  const auto append = [&](const FileDescriptor& file) {
+    return write_at_offset(file.get(), data, 0).and_then([&] {
+      end = lseek(file.get(), 0, SEEK_CUR);
+      return mark_unknown(end < 0 ? make_system_error("lseek") : Status());
+    });
+  };
+  return change_file(/*is_append=*/true, append).map([&] { return static_cast<uint64_t>(end); });
 }
 
 }  // namespace tgfs

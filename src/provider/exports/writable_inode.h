@@ -10,6 +10,11 @@ inline Status mark_unknown(const Status& status) {
   return status ? status : make_error(EINPROGRESS, "{}", status.error().message);
 }
 
+// The time by which the writes of different descriptors are ordered. Members that are one file get the same.
+inline TimePoint get_order_time(const WriteRequest& request) {
+  return request.arrival_time == kNever ? Clock::now() : request.arrival_time;
+}
+
 // A FUSE file system that works with paths opens whichever file has the name, and may have no inode numbers
 // that would show a replacement. Only an open descriptor pins a file there, so this object keeps some.
 class WritableInode {
@@ -25,6 +30,8 @@ class WritableInode {
   Status keep_descriptors();
   // Calls `change` with a descriptor, and closes that. `is_append` selects O_APPEND.
   Status change_file(bool is_append, const std::function<Status(const FileDescriptor&)>& change) const;
+  // Returns the offset of the end of `data` in the file.
+  Result<uint64_t> append_data(std::string_view data) const;
 
  private:
   explicit WritableInode(InodePointer inode) : inode_(std::move(inode)) {}

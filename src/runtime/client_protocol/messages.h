@@ -239,7 +239,7 @@ struct EarliestTimeRequest {
   FileId file = 0;
   TGFS_FIELDS(file)
 
-  using Reply = uint64_t;
+  using Reply = GroupSummary;
 };
 
 struct MakeDirectoryRequest {

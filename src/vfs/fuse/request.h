@@ -4,6 +4,7 @@
 #include "vfs/fuse/inode_table.h"
 #include "vfs/fuse/interrupt_monitor.h"
 #include "vfs/fuse/read_replies.h"
+#include "vfs/fuse/refused_updates.h"
 #include "vfs/fuse/remote_namespace.h"
 #include "vfs/fuse/thread_sources.h"
 #include "vfs/fuse/walk_timer.h"
@@ -24,6 +25,7 @@ struct FileHandle {
   int flags = 0;                      // Those of the open.
   bool is_content_lost = false;       // The latest read at offset 0 has not been answered with its content.
   bool has_reported_failure = false;  // Of the latest content.
+  std::optional<pid_t> split_write_thread;  // Of the latest write, if the kernel may have split its call.
   std::optional<ContentWindow> window;
   std::shared_ptr<fuse_pollhandle> poll_notification;  // Set while a poll waits for a stream.
 };
@@ -50,6 +52,7 @@ struct MountState : std::enable_shared_from_this<MountState> {
   InterruptMonitor interrupts;
   ReadReplies read_replies;
   ThreadSources sources;
+  RefusedUpdates refused_updates;
   // The reads that await the state of their guard page. See cache_guard.h.
   absl::flat_hash_map<fuse_req_t, std::function<void(bool)>> guard_checks;
   WalkTimer walk_timer;

@@ -14,15 +14,22 @@ Callback<void> make_status_callback(fuse_req_t request) {
   return make_callback<void>(request, OnInterrupt::kContinue, [request] { fuse_reply_err(request, 0); });
 }
 
-// Keeps the order of `>> GROUP 2>> GROUP`: calls `on_done` after the commit of the appends that other
-// descriptors of the path have finished. A failure of that commit belongs to its own descriptor.
-void commit_other_appends(MountState& state, const FileHandle& handle, const std::function<void()>& on_done) {
+// A node cannot tell whether a split call has ended, but another call of its thread proves that. Returns the
+// other descriptors that have staged such a call for a file of the same name.
+std::vector<FilePointer> take_ended_appends(MountState& state, const FileHandle& handle, pid_t thread) {
+  const std::string_view name = std::string_view(handle.inode->path).substr(handle.inode->path.rfind('/'));
   std::vector<FilePointer> files;
-  for (const auto& [key, other] : state.files) {
-    if (other.file != handle.file && other.file->get_traits().has_finished_appends &&
-        !other.file->has_pending_change() && other.inode->path == handle.inode->path)
-      files.push_back(other.file);
+  for (auto& [key, other] : state.files) {
+    if (other.file == handle.file || other.split_write_thread != thread || !other.inode->path.ends_with(name))
+      continue;
+    other.split_write_thread.reset();
+    if (other.file->get_traits().has_finished_appends) files.push_back(other.file);
   }
+  return files;
+}
+
+// A failure of a commit belongs to its own descriptor.
+void commit_appends(const std::vector<FilePointer>& files, const std::function<void()>& on_done) {
   const auto remaining_count = std::make_shared<size_t>(files.size() + 1);
   const Callback<void> end_commit = [remaining_count, on_done](const Status& /*status*/) {
     if (--*remaining_count == 0) on_done();
@@ -44,11 +51,15 @@ void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t 
                                         .may_continue = size + getpagesize() > state.max_write_bytes,
                                         .data = {data, size}};
   mark_end_of_file(state, handle);
-  if (!handle.file->get_traits().is_group_writer) return change_file(*handle.file, change, reply);
+  const pid_t thread = fuse_req_ctx(request)->pid;
+  handle.split_write_thread = change.may_continue && thread != 0 ? std::optional(thread) : std::nullopt;
+  const std::vector<FilePointer> files = handle.file->get_traits().has_mount_writer
+                                             ? take_ended_appends(state, handle, thread)
+                                             : std::vector<FilePointer>();
+  if (files.empty()) return change_file(*handle.file, change, reply);
   const Bytes copy = make_bytes(std::string(change.data));
   change.data = copy.view;
-  commit_other_appends(state, handle,
-                       [file = handle.file, change, copy, reply] { change_file(*file, change, reply); });
+  commit_appends(files, [file = handle.file, change, copy, reply] { change_file(*file, change, reply); });
 }
 
 void flush_file(fuse_req_t request, fuse_ino_t /*id*/, fuse_file_info* info) {
@@ -130,7 +141,8 @@ void set_permissions(fuse_req_t request, const InodePointer& inode, uint32_t per
   const NameChange change{
       .action = NameAction::kSetPermissions,
       .permissions = permissions,
-      .expected_permissions = has_selector(inode->path) ? inode->status.permissions : std::nullopt};
+      .expected_permissions = has_selector(inode->path) ? inode->status.permissions : std::nullopt,
+      .expected_inode_number = inode->open_count > 0 ? find_inode_number(*inode) : std::nullopt};
   state.file_system.change_name(inode->path, change, fuse_req_ctx(request)->pid, reply);
 }
 
@@ -195,13 +207,15 @@ bool reply_writer_size(fuse_req_t request, const FileHandle& handle, bool is_see
 void reply_path_attributes(fuse_req_t request, const InodePointer& inode) {
   if (!is_generated_file(inode->status) || !inode->status.attributes.is_writable || inode->is_predicted)
     return reply_attributes(request, *inode);
-  const auto reply = make_callback<std::optional<uint64_t>>(
-      request, OnInterrupt::kFail, [request, inode](std::optional<uint64_t> nanoseconds) {
-        constexpr uint64_t kSecond = 1'000'000'000;
+  const auto reply = make_callback<std::optional<GroupSummary>>(
+      request, OnInterrupt::kFail, [request, inode](std::optional<GroupSummary> summary) {
         struct stat attributes = make_stat(*inode);
-        if (nanoseconds)
-          attributes.st_mtim = {static_cast<time_t>(*nanoseconds / kSecond),
-                                static_cast<long>(*nanoseconds % kSecond)};
+        if (summary) {
+          const std::chrono::nanoseconds time(summary->earliest_nanoseconds);
+          const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
+          attributes.st_mtim = {seconds.count(), (time - seconds).count()};
+          attributes.st_size = summary->may_have_content ? 1 : 0;
+        }
         keep_nominal_size(get_state(request), *inode);
         fuse_reply_attr(request, &attributes, 0);
       });
@@ -209,10 +223,12 @@ void reply_path_attributes(fuse_req_t request, const InodePointer& inode) {
   get_state(request).file_system.open_file(
       inode->path, O_WRONLY | O_CREAT, {.lookup_duration = kMaxTimeout},
       [reply](const Result<FilePointer>& file) {
-        if (!file) return reply(std::optional<uint64_t>(0));
-        (*file)->start_query(client_protocol::EarliestTimeRequest{}, [reply](const Result<uint64_t>& time) {
-          reply(time || time.error().code != ENODATA ? std::optional(time.value_or(0)) : std::nullopt);
-        });
+        if (!file) return reply(std::optional(GroupSummary()));
+        (*file)->start_query(
+            client_protocol::EarliestTimeRequest{}, [reply](const Result<GroupSummary>& summary) {
+              const bool is_generated = !summary && summary.error().code == ENODATA;
+              reply(is_generated ? std::nullopt : std::optional(summary.value_or(GroupSummary())));
+            });
       });
 }
 

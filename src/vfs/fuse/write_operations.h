@@ -15,7 +15,8 @@ void mark_end_of_file(MountState& state, const FileHandle& handle);
 bool reply_writer_size(fuse_req_t request, const FileHandle& handle, bool is_seek);
 
 // Replies to a stat of `inode`, which is not open. A writable group has the time of its oldest member, so
-// that `cp -u` and make update it unless every member is newer.
+// that `cp -u` and make update it unless every member is newer. Its size is 1 unless all are empty, so that
+// `tar --remove-files` and `find -empty -delete` do not take it for an empty file.
 void reply_path_attributes(fuse_req_t request, const InodePointer& inode);
 
 }  // namespace tgfs::fuse

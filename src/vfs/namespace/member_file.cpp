@@ -1,7 +1,6 @@
 #include "vfs/namespace/member_file.h"
 
 #include "base/common/event_log.h"
-#include "base/common/parsing.h"
 #include "vfs/namespace/generated_file.h"
 #include "vfs/namespace/mount_writer.h"
 #include "vfs/namespace/name_file.h"
@@ -100,17 +99,17 @@ class MemberFile final : public GeneratedFile {
   void read_version(Callback<FileVersion> on_done) override {
     if (!is_single_real_file()) return GeneratedFile::read_version(std::move(on_done));
     group_.get_service().read_file(
-        group_.get_handle(), {.is_version = true},
+        group_.get_handle(), {.is_version = true, .is_tracked = true},
         [on_done = std::move(on_done)](const Result<FileContent>& content) {
           on_done(content ? decode_value<FileVersion>(content->bytes.view) : forward_error(content));
         });
   }
 
-  void read_earliest_time(Callback<uint64_t> on_done) override {
+  void read_earliest_time(Callback<GroupSummary> on_done) override {
     group_.get_service().read_file(
         group_.get_handle(), {.is_time = true},
         [on_done = std::move(on_done)](const Result<FileContent>& content) {
-          on_done(content.map([](const FileContent& time) { return parse_leading_number(time.bytes.view); }));
+          on_done(content ? decode_value<GroupSummary>(content->bytes.view) : forward_error(content));
         });
   }
 
@@ -176,6 +175,8 @@ class MemberFile final : public GeneratedFile {
                                     [this, on_done = std::move(on_done)](Result<Report> report) {
                                       if (!report) return on_done(forward_error(report));
                                       is_complete_ = report->is_complete();
+                                      if (traits_.kind == PathKind::kExported)
+                                        group_.get_merged_results().record_result(report->content);
                                       on_done(std::move(report->content));
                                     });
   }
@@ -183,19 +184,20 @@ class MemberFile final : public GeneratedFile {
   // Reads `fetch_size` bytes, returns `size` of them and buffers the rest. A large fetch only saves trips, so
   // one that a daemon has no memory for is repeated with the most that the kernel asks for in one read.
   void fetch_range(uint64_t offset, uint64_t size, uint64_t fetch_size, Callback<ChunkedContent> on_done) {
-    read_range({offset, fetch_size}, [this, self = shared_from_this(), offset, size, fetch_size,
-                                      on_done = std::move(on_done)](Result<Chunks> chunks) {
-      const uint64_t min_fetch_size = std::min(size, uint64_t{1} << 20);
-      if (!chunks && chunks.error().code == ENOMEM && fetch_size > min_fetch_size) {
-        return fetch_range(offset, size, min_fetch_size, on_done);
-      }
-      if (chunks) {
-        chunks = read_ahead_.store_bytes({offset, fetch_size}, size, chunks->front());
-        register_buffer();
-        start_prefetch();
-      }
-      on_done(std::move(chunks));
-    });
+    read_range({.offset = offset, .length = fetch_size, .is_tracked = true},
+               [this, self = shared_from_this(), offset, size, fetch_size,
+                on_done = std::move(on_done)](Result<Chunks> chunks) {
+                 const uint64_t min_fetch_size = std::min(size, uint64_t{1} << 20);
+                 if (!chunks && chunks.error().code == ENOMEM && fetch_size > min_fetch_size) {
+                   return fetch_range(offset, size, min_fetch_size, on_done);
+                 }
+                 if (chunks) {
+                   chunks = read_ahead_.store_bytes({offset, fetch_size}, size, chunks->front());
+                   register_buffer();
+                   start_prefetch();
+                 }
+                 on_done(std::move(chunks));
+               });
   }
 
   void register_buffer() {
@@ -305,7 +307,8 @@ class MemberFile final : public GeneratedFile {
     if (!may_be_real()) return on_done({});
     const Callback<void> send = [this, request, on_done](const Status& commit_status) {
       // A commit that an explicit quorum accepts can be partial.
-      if (!commit_status && !traits_.has_explicit_quorum) return on_done(commit_status);
+      if (!commit_status && (!traits_.has_explicit_quorum || mount_writer_->has_failed()))
+        return on_done(commit_status);
       send_request(request, [this, commit_status, on_done](const Result<Report>& report) {
         if (!report) return on_done(forward_error(report));
         if (report->is_complete()) return on_done(commit_status);

@@ -1,9 +1,9 @@
 #include "vfs/namespace/mount_writer.h"
 
-#include <re2/re2.h>
 #include <unistd.h>
 
 #include <ctime>
+#include <system_error>
 
 #include "base/common/event_log.h"
 
@@ -12,21 +12,10 @@ namespace {
 
 // The share of a timeout that a staged change leaves for its discard.
 constexpr int kDiscardTimeoutDivisor = 8;
-// An append that repeats less than this, and less than the whole file, is not staged: a log repeats lines.
-constexpr uint64_t kMinRepetitionBytes = 4096;
+constexpr const char* kLostMemberCause = "the node server of a member is down or does not respond";
 
 Error make_abandoned_error() {
   return {EOPNOTSUPP, "the files keep their content, because the close directly follows a failed fchmod"};
-}
-
-// Whether `data` starts with the header of a group's result, or of its first class. See render_read_report.
-bool is_merged_result(std::string_view data) {
-  static const RE2& header =
-      *new RE2(R"((complete|partial): \d+ of \d+ members ok(, \d+ \w+)*\r?\n|)"
-               R"(\d+ members?: \S+\r?\n  |)"
-               R"re(\{\s+"operation": \d+,\s+"status": "(complete|partial)",\s+"member_count": )re");
-  re2::StringPiece text(data.data(), data.size());
-  return RE2::Consume(&text, header);
 }
 
 // Returns a time within the next months, in seconds, which every file system can store.
@@ -92,44 +81,68 @@ void MountWriter::write_data(uint64_t offset, std::string_view data, int flags, 
   const Bytes copy = attach_reservation(make_bytes(std::string(data)), *memory);
   const auto write = [=, this](const Callback<void>& on_end) {
     const bool is_append = (flags & O_APPEND) != 0;
-    const bool should_sync = (flags & O_DSYNC) != 0;
     if (traits_.is_group && !is_append && !has_size() && (append_end_ || !traits_.write_offset))
       return discard_writes({ESPIPE, "a descriptor that appends to a group has no position"}, on_end);
-    if (traits_.is_group && is_replacing_ && offset == 0 && is_merged_result(copy.view)) {
+    if (traits_.is_group && (is_append ? size_ == 0 : is_replacing_ && offset == 0) &&
+        group_.get_merged_results().is_merged_text(copy.view)) {
       return discard_writes({EMEDIUMTYPE,
                              "the data is a merged result, which is no member's content; to store it "
                              "on every member, use `tgfs write`"},
                             on_end);
     }
-    // Without a quorum, the first write to a partial group reaches the other members at once, and fails.
-    const bool must_fail = !partial_status_ && !traits_.has_explicit_quorum;
-    if (must_fail && may_continue) return discard_writes(partial_status_.error(), on_end);
-    size_ = std::max(size_, (is_append ? size_ : offset) + copy.view.size());
-    // The offset of an append is the file's size, as far as the kernel knows it.
-    if (is_append && !traits_.is_group && sequence_number_ == 1 && (open_flags_ & O_APPEND) != 0)
-      may_repeat_file_ = !is_replacing_ && offset > 0 && size_ >= std::min(offset, kMinRepetitionBytes);
-    may_continue_ = may_continue;
-    if (is_append && !is_replacing_) append_end_ = offset + copy.view.size();
-    const bool may_stage = traits_.is_group || (is_append && may_continue && needs_flush());
-    has_staged_append_ = may_repeat_file_ || (is_append && may_stage);
-    send_parts({.mode = is_append ? WriteMode::kAppend : WriteMode::kAtOffset,
-                .offset = offset + traits_.write_offset.value_or(0),
-                .should_sync = should_sync,
-                .may_stage = may_stage,
-                .range_size = may_repeat_file_ ? copy.view.size() : 0},
-               copy.view, may_continue, [=, this, size = copy.view.size()](const Status& status) {
-                 if (status && traits_.is_group && is_append && !is_replacing_)
-                   confirmed_append_size_ += size;
-                 if (!status || (!should_sync && !must_fail)) return on_end(status);
-                 const Callback<void> end_commit = [=, this](const Status& commit_status) {
-                   if (!commit_status || (must_fail && !partial_status_))
-                     return on_end(status_ = commit_status ? partial_status_ : commit_status);
-                   should_sync ? send_change({.mode = WriteMode::kSync}, on_end) : on_end({});
-                 };
-                 has_staged_writes() ? send_commit(end_commit) : must_fail ? end_commit({}) : on_end({});
-               });
+    const Callback<void> send = [=, this](const Status& status) {
+      status ? send_data(offset, copy, flags, may_continue, on_end) : on_end(status);
+    };
+    is_append&& traits_.is_group && !traits_.has_explicit_quorum ? check_members(send) : send({});
   };
   enqueue_call(write, std::move(on_done));
+}
+
+// A caller repeats an append that has failed, so one that is known to fail reaches no member.
+void MountWriter::check_members(const Callback<void>& on_done) {
+  const Callback<void> decide = [this, on_done](const Status& status) {
+    if (!status || (partial_status_ && !has_lost_member())) return on_done(status);
+    discard_writes(
+        {EHOSTUNREACH,
+         fmt::format("an append to a partial group needs an explicit quorum, such as @all:quorum=1; {}",
+                     partial_status_ ? kLostMemberCause : partial_status_.error().message)},
+        on_done);
+  };
+  // A member that was late at the open may have caught up.
+  partial_status_ || is_replacing_ ? decide({}) : send_change({.mode = WriteMode::kPrepareCommit}, decide);
+}
+
+void MountWriter::send_data(uint64_t offset, const Bytes& data, int flags, bool may_continue,
+                            const Callback<void>& on_done) {
+  const bool is_append = (flags & O_APPEND) != 0;
+  const bool should_sync = (flags & O_DSYNC) != 0;
+  const uint64_t size = data.view.size();
+  // Without a quorum, the first write to a partial group reaches the other members at once, and fails.
+  const bool must_fail = !partial_status_ && !traits_.has_explicit_quorum;
+  if (must_fail && may_continue) return discard_writes(partial_status_.error(), on_done);
+  can_undo_append_ = traits_.is_group && is_append && (open_flags_ & O_TRUNC) == 0 && size_ == 0;
+  size_ = std::max(size_, (is_append ? size_ : offset) + size);
+  // The offset of an append to one file is its size, as far as the kernel knows it.
+  may_repeat_file_ |= (open_flags_ & O_APPEND) != 0 && !is_replacing_ &&
+                      (traits_.is_group || (offset > 0 && size >= std::min(offset, kMinRepetitionBytes)));
+  may_continue_ = may_continue;
+  if (is_append && !is_replacing_) append_end_ = offset + size;
+  const bool may_stage = (traits_.is_group && is_replacing_) || (is_append && may_continue && needs_flush());
+  has_staged_append_ = may_repeat_file_ || (is_append && may_stage);
+  const Callback<void> end_commit = [=, this](const Status& status) {
+    status ? send_change({.mode = WriteMode::kSync}, on_done) : on_done(status);
+  };
+  send_parts({.mode = is_append ? WriteMode::kAppend : WriteMode::kAtOffset,
+              .offset = offset + traits_.write_offset.value_or(0),
+              .should_sync = should_sync,
+              .may_stage = may_stage,
+              .may_repeat_file = may_repeat_file_},
+             data.view, may_continue, [=, this, owner = data.owner](const Status& status) {
+               if (!status) return on_done(status);
+               if (must_fail && !partial_status_) return on_done(status_ = partial_status_);
+               if (is_append && !is_replacing_) confirmed_append_size_ += size;
+               should_sync&& has_staged_writes() ? send_commit(end_commit) : on_done({});
+             });
 }
 
 void MountWriter::send_parts(WriteRequest request, std::string_view data, bool may_continue,
@@ -137,6 +150,7 @@ void MountWriter::send_parts(WriteRequest request, std::string_view data, bool m
   WriteRequest part = request;
   part.data = data.substr(0, kMaxWriteBytes);
   data.remove_prefix(part.data.size());
+  part.may_end_call = data.empty();
   if (data.empty())
     return send_change(std::move(part), on_done, may_continue ? Rest::kPossible : Rest::kNone);
   part.may_stage |= request.mode == WriteMode::kAppend;
@@ -152,9 +166,11 @@ void MountWriter::send_parts(WriteRequest request, std::string_view data, bool m
 
 void MountWriter::resize_files(uint64_t size, Callback<void> on_done) {
   const auto resize = [this, size](const Callback<void>& on_end) {
-    if (traits_.is_group && !has_size())
+    if (traits_.is_group && !has_size()) {
+      // The refused call may be the rollback of the only append, and the program then changes nothing.
       return discard_writes({ESPIPE, "a group has no size, so ftruncate needs O_TRUNC and no later append"},
-                            on_end);
+                            on_end, {.should_undo_append = can_undo_append_});
+    }
     size_ = size;
     // This is the O_TRUNC of a copy that first compares the inodes, which differ for two paths of one file.
     if (size == 0 && sequence_number_ == 1 && is_write_only() && (open_flags_ & (O_TRUNC | O_APPEND)) == 0 &&
@@ -210,13 +226,37 @@ void MountWriter::commit_writes(Callback<void> on_done) {
 // file.
 void MountWriter::flush_writes(Callback<void> on_done) {
   if (is_abandoned_) return on_done(tl::unexpected(make_abandoned_error()));
-  std::exchange(is_used_, true) ? commit_writes(std::move(on_done)) : on_done(partial_status_);
+  if (std::exchange(is_used_, true)) return commit_writes(std::move(on_done));
+  if (!is_replacing_ || !has_lost_member()) {
+    is_commit_deferred_ = true;
+    return on_done(partial_status_);
+  }
+  const Error error{EIO, kLostMemberCause};
+  if (traits_.has_explicit_quorum) return on_done(tl::unexpected(error));
+  enqueue_call([this, error](const Callback<void>& on_end) { discard_writes(error, on_end); },
+               std::move(on_done));
 }
 
 void MountWriter::finish_writes(Callback<void> on_done) {
+  // No caller learns the outcome, so each member that can applies the truncation.
+  if (is_commit_deferred_ && is_replacing_) {
+    return enqueue_call(
+        [this](const Callback<void>& on_end) { install_writes(/*is_deferred=*/true, on_end); },
+        std::move(on_done));
+  }
   if (!is_abandoned_) return commit_writes(std::move(on_done));
   enqueue_call([this](const Callback<void>& on_end) { discard_writes(make_abandoned_error(), on_end); },
                std::move(on_done));
+}
+
+void MountWriter::end_session(Callback<void> on_done) {
+  const auto finish = [this](const Callback<void>& on_end) {
+    if (is_replacing_)
+      return discard_writes(
+          {ESHUTDOWN, "the session has ended before the close, so the files keep their content"}, on_end);
+    has_staged_writes() ? send_commit(on_end) : on_end({});
+  };
+  enqueue_call(finish, std::move(on_done));
 }
 
 void MountWriter::encode(ByteWriter& writer) const {
@@ -242,6 +282,7 @@ void MountWriter::refuse_call(std::string_view cause, Callback<void> on_done) {
 
 Result<uint64_t> MountWriter::query_size(bool is_seek) {
   is_used_ = true;
+  is_commit_deferred_ = false;
   // After the commit, others may have appended.
   if (is_seek && !is_replacing_) return make_error(ESPIPE, "a group has no size");
   return has_size() ? size_ : 0;
@@ -249,7 +290,7 @@ Result<uint64_t> MountWriter::query_size(bool is_seek) {
 
 void MountWriter::enqueue_call(Call call, Callback<void> on_done) {
   is_used_ = true;
-  is_abandoned_ = false;
+  is_abandoned_ = is_commit_deferred_ = false;
   calls_.emplace_back(std::move(call), std::move(on_done));
   if (calls_.size() == 1) run_next_call();
 }
@@ -266,30 +307,52 @@ void MountWriter::run_next_call() {
   status_ ? call(end_call) : end_call(status_);
 }
 
-// A commit reads and writes the bytes again, on the same storage.
+bool MountWriter::has_lost_member() const {
+  return group_.get_service().has_lost_member(group_.get_handle());
+}
+
+// No member of a group commits a replacement that another has lost or refuses.
 void MountWriter::send_commit(const Callback<void>& on_done) {
-  is_replacing_ = has_staged_append_ = false;
-  group_.get_service().set_write_wait(group_.get_handle(), -2 * std::exchange(staging_duration_, {}));
-  send_change({.mode = WriteMode::kCommit}, [this, on_done](const Status& status) {
-    confirmed_append_size_ = 0;
+  is_committing_ = true;
+  const Callback<void> finish = [this, on_done](const Status& status) {
+    is_committing_ = false;
     on_done(status);
+  };
+  if (!traits_.is_group || traits_.is_uploaded || !is_replacing_)
+    return install_writes(/*is_deferred=*/false, finish);
+  send_change({.mode = WriteMode::kPrepareCommit}, [this, finish](const Status& status) {
+    status ? install_writes(/*is_deferred=*/false, finish) : finish(status);
   });
+}
+
+void MountWriter::install_writes(bool is_deferred, const Callback<void>& on_done) {
+  is_replacing_ = has_staged_append_ = can_undo_append_ = may_continue_ = false;
+  send_change({.mode = WriteMode::kCommit, .is_deferred = is_deferred}, on_done);
+  staging_duration_ = {};
 }
 
 void MountWriter::send_change(WriteRequest request, const Callback<void>& on_done, Rest rest) {
   GroupService& service = group_.get_service();
-  const bool is_open = request.mode == WriteMode::kOpen || request.mode == WriteMode::kCheckAccess;
+  const WriteMode mode = request.mode;
+  const bool is_open = mode == WriteMode::kOpen || mode == WriteMode::kCheckAccess;
   const bool is_group = traits_.is_group && !traits_.is_uploaded;
-  const bool is_invisible = is_open || (is_group && has_staged_writes());
+  const bool is_check = mode == WriteMode::kPrepareCommit;
+  const bool is_invisible = is_open || (is_group && (is_replacing_ || is_check || request.may_stage));
   // The `ok` of such a request does not mean that a member has the call's change.
   const bool should_discard = is_group && (is_invisible || rest == Rest::kPossible);
-  if (should_discard && !is_open)
-    service.set_write_wait(group_.get_handle(),
-                           service.get_timeout(group_.get_handle()) / kDiscardTimeoutDivisor);
+  // A commit reads and writes the staged bytes again, on the same storage.
+  const bool may_commit = is_check || mode == WriteMode::kCommit || (has_data(mode) && !request.may_stage);
+  const Duration extension = may_commit ? 2 * staging_duration_ : Duration();
+  if (!is_open && (should_discard || extension > Duration())) {
+    const Duration discard_time = service.get_timeout(group_.get_handle()) / kDiscardTimeoutDivisor;
+    service.set_write_wait(group_.get_handle(), (should_discard ? discard_time : Duration()) - extension);
+  }
+  const bool may_be_staged = request.may_stage || (!is_open && !is_check && has_staged_writes());
   send_request(std::move(request), [=, this, start_time = Clock::now()](const Result<Report>& report) {
-    if (!report) return discard_writes(report.error(), on_done);
-    if (!is_open && (has_staged_writes() || !traits_.is_group))
-      staging_duration_ += Clock::now() - start_time;
+    if (!report) return discard_writes(report.error(), on_done, {.has_sent_part = true});
+    staging_duration_ = may_be_staged ? staging_duration_ + (Clock::now() - start_time)
+                        : is_check    ? staging_duration_
+                                      : Duration();
     // A member that fails a part also fails the next, whose report thus covers both.
     if (rest == Rest::kCertain && !is_invisible && report->ok_count > 0) return on_done({});
     if (!is_invisible || !report->is_complete()) store_report(*report);
@@ -302,10 +365,16 @@ void MountWriter::send_change(WriteRequest request, const Callback<void>& on_don
       partial_status_ = status ? Status() : make_error(EIO, "{}", status.error().message);
       return on_done({});
     }
-    if (should_discard && confirmed_append_size_ > 0)  // The discard commits them.
-      return discard_writes(status.error(), on_done, Clock::now() - start_time);
     // An open that has timed out has no time for that.
-    if (should_discard && status.error().code != ETIMEDOUT) return discard_writes(status.error(), on_done);
+    if (should_discard && status.error().code != ETIMEDOUT) {
+      return discard_writes(
+          status.error(), on_done,
+          {.has_sent_part = true,
+           .is_invisible = is_invisible,
+           // The discard commits the appends that have succeeded.
+           .call_duration = has_staged_append_ && confirmed_append_size_ > 0 ? Clock::now() - start_time
+                                                                             : Duration::max()});
+    }
     log_event("a write failed: {}", status.error().message);
     on_done(status_ = status);
   });
@@ -328,19 +397,25 @@ void MountWriter::send_request(WriteRequest request, Callback<Report> on_done) {
 Error MountWriter::describe_failure(const Report& report, bool is_open) const {
   Error error = get_member_error(report);
   if (traits_.is_group && !is_open) error.code = EIO;
+  // This code says that the outcome is unknown, but programs take it for the success of a close.
+  if (error.code == EINPROGRESS)
+    error.code =
+        error.message.find(std::generic_category().message(ENOSPC)) == std::string::npos ? EIO : ENOSPC;
   return error;
 }
 
 // Its report replaces one in which members that have only staged a change, or only its start, are `ok`.
-void MountWriter::discard_writes(const Error& error, const Callback<void>& on_done, Duration call_duration) {
+void MountWriter::discard_writes(const Error& error, const Callback<void>& on_done, const Discard& discard) {
   log_event("a write was refused or failed: {}", error.message);
-  const bool is_invisible = traits_.is_group && has_staged_writes();
+  const bool is_invisible = discard.is_invisible || (traits_.is_group && is_replacing_);
   status_ = tl::unexpected(error);
-  if (error.code == ESPIPE) confirmed_append_size_ = 0;  // The refused call may be their rollback.
   const Duration timeout = group_.get_service().get_timeout(group_.get_handle());
-  group_.get_service().set_write_wait(group_.get_handle(),
-                                      std::min(call_duration, timeout - timeout / kDiscardTimeoutDivisor));
-  send_request({.mode = WriteMode::kDiscard, .is_continuation = true, .may_stage = is_invisible},
+  group_.get_service().set_write_wait(
+      group_.get_handle(), std::min(discard.call_duration, timeout - timeout / kDiscardTimeoutDivisor));
+  send_request({.mode = WriteMode::kDiscard,
+                .is_continuation = discard.has_sent_part || may_continue_ || traits_.is_uploaded,
+                .may_stage = is_invisible,
+                .should_undo_append = discard.should_undo_append},
                [this, on_done](const Result<Report>& report) {
                  if (report) store_report(*report);
                  on_done(status_);

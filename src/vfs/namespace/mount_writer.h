@@ -7,7 +7,7 @@
 
 namespace tgfs {
 
-// The nodes stage a replacement until its first commit, and appends until each commit. All else is in place.
+// The nodes stage a replacement until its first commit. All else is in place, except for StagedAppends.
 // Invariant: after a failure the descriptor changes nothing more, so no member commits a content with a gap,
 // and no write that a buffered I/O library repeats is applied twice.
 class MountWriter {
@@ -32,6 +32,9 @@ class MountWriter {
   void flush_writes(Callback<void> on_done);
   // Called after the last close.
   void finish_writes(Callback<void> on_done);
+  // Follows the pending calls, before the nodes shut down. Commits staged appends, and discards a
+  // replacement.
+  void end_session(Callback<void> on_done);
   // As fchmod. A copy gives up if that fails, so a close that follows then commits no empty replacement.
   void set_permissions(uint32_t permissions, Callback<void> on_done);
   // Fails a call that has no right answer for a group. A caller that ignores the error commits nothing.
@@ -43,10 +46,12 @@ class MountWriter {
   bool needs_flush() const {
     return traits_.is_group || (open_flags_ & (O_TRUNC | O_APPEND)) != 0 || is_write_only();
   }
-  // Whether a group has staged appends, and no call is pending or may continue.
+  // Whether the nodes may have staged appends, and no call is pending.
   bool has_finished_appends() const {
-    return is_group() && has_staged_append_ && !is_replacing_ && !may_continue_ && calls_.empty();
+    return status_ && has_staged_append_ && !is_replacing_ && calls_.empty();
   }
+  bool has_failed() const { return !status_; }
+  bool is_committing() const { return is_committing_; }
   // Records an fstat or SEEK_END. For a group, returns the size of what this descriptor has written after
   // O_TRUNC.
   Result<uint64_t> query_size(bool is_seek);
@@ -58,6 +63,12 @@ class MountWriter {
  private:
   // Whether the call of a request has further bytes.
   enum class Rest : uint8_t { kNone, kPossible, kCertain };
+  struct Discard {
+    bool has_sent_part = false;                // Of the failed call.
+    bool is_invisible = false;                 // That part was only staged.
+    bool should_undo_append = false;           // See WriteRequest.
+    Duration call_duration = Duration::max();  // The part of the timeout that the call has used.
+  };
   using Call = std::function<void(const Callback<void>&)>;
 
   // Returns references to the members of `self` that need no conversion for `encode`.
@@ -65,20 +76,27 @@ class MountWriter {
     return std::tie(self.open_flags_, self.sequence_number_, self.min_ok_count_, self.accepts_partial_open_,
                     self.is_replacing_, self.has_staged_append_, self.is_used_, self.is_abandoned_,
                     self.may_continue_, self.may_repeat_file_, self.size_, self.confirmed_append_size_,
-                    self.append_end_, self.staging_duration_);
+                    self.can_undo_append_, self.is_commit_deferred_, self.append_end_,
+                    self.staging_duration_);
   }
   void enqueue_call(Call call, Callback<void> on_done);
   void run_next_call();
   void create_exclusively(const WriteRequest& open_request, const Callback<void>& on_done);
+  bool has_lost_member() const;
+  void check_members(const Callback<void>& on_done);
+  void send_data(uint64_t offset, const Bytes& data, int flags, bool may_continue,
+                 const Callback<void>& on_done);
   void send_parts(WriteRequest request, std::string_view data, bool may_continue,
                   const Callback<void>& on_done);
   void send_commit(const Callback<void>& on_done);
+  void install_writes(bool is_deferred, const Callback<void>& on_done);
   void send_change(WriteRequest request, const Callback<void>& on_done, Rest rest = Rest::kNone);
   void send_request(WriteRequest request, Callback<Report> on_done);
   Error describe_failure(const Report& report, bool is_open) const;
-  // `call_duration` is the part of the timeout that the call has used.
-  void discard_writes(const Error& error, const Callback<void>& on_done,
-                      Duration call_duration = Duration::max());
+  void discard_writes(const Error& error, const Callback<void>& on_done) {
+    discard_writes(error, on_done, {});
+  }
+  void discard_writes(const Error& error, const Callback<void>& on_done, const Discard& discard);
   void store_report(const Report& report) const;
   bool is_write_only() const { return (open_flags_ & O_ACCMODE) == O_WRONLY; }
   bool has_size() const { return (open_flags_ & O_TRUNC) != 0 && !append_end_; }
@@ -96,11 +114,14 @@ class MountWriter {
   bool is_replacing_ = false;
   bool has_staged_append_ = false;
   bool is_used_ = false;
-  bool is_abandoned_ = false;           // From a failed fchmod until the next call.
-  bool may_continue_ = false;           // Of the latest write.
-  bool may_repeat_file_ = false;        // The first append is large enough for `cat FILE >> FILE`.
+  bool is_abandoned_ = false;        // From a failed fchmod until the next call.
+  bool may_continue_ = false;        // Of the latest write.
+  bool may_repeat_file_ = false;     // An append may be the start of `cat FILE >> FILE`.
+  bool can_undo_append_ = false;     // The descriptor of a group has made one append, and no commit.
+  bool is_commit_deferred_ = false;  // From a close that directly follows the open until the next call.
+  bool is_committing_ = false;
   uint64_t size_ = 0;                   // If has_size.
-  uint64_t confirmed_append_size_ = 0;  // Of a group. See WriteRequest.
+  uint64_t confirmed_append_size_ = 0;  // See WriteRequest.
   std::optional<uint64_t> append_end_;  // The kernel's file position after the latest append.
   Duration staging_duration_{};         // Since the latest commit.
 };

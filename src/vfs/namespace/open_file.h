@@ -47,9 +47,8 @@ class OpenFile : public std::enable_shared_from_this<OpenFile> {
   virtual void read_version(Callback<FileVersion> on_done) {
     on_done(make_error(EINVAL, "the file is not a single real file"));
   }
-  // Returns the modification time of the oldest member in nanoseconds, 0 if a member gives none, and ENODATA
-  // if no member is a real file.
-  virtual void read_earliest_time(Callback<uint64_t> on_done) {
+  // Returns ENODATA if no member is a real file.
+  virtual void read_earliest_time(Callback<GroupSummary> on_done) {
     on_done(make_error(ENODATA, "the file is not a real file"));
   }
   // As futimens, for real files.

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "vfs/namespace/merged_results.h"
 #include "vfs/namespace/read_ahead.h"
 #include "vfs/namespace/result_store.h"
 
@@ -21,6 +22,7 @@ struct FileContext {
   uint32_t lineage_id;
   ResultStore results;
   ReadAheadSet read_aheads;
+  MergedResults merged_results;
   uint64_t ended_write_count = 0;  // Of the writes that may have changed a real file.
 };
 
@@ -40,6 +42,7 @@ class ScopedGroup {
   GroupService& get_service() const { return context_.lock()->service; }
   ResultStore& get_results() const { return context_.lock()->results; }
   ReadAheadSet& get_read_aheads() const { return context_.lock()->read_aheads; }
+  MergedResults& get_merged_results() const { return context_.lock()->merged_results; }
   uint64_t get_ended_write_count() const { return context_.lock()->ended_write_count; }
   void record_write_end() const { ++context_.lock()->ended_write_count; }
 

@@ -432,7 +432,7 @@ void ClientConnection::handle_request(const ClientCall& call,
                                       const protocol::EarliestTimeRequest& /*request*/,
                                       const OpenFilePointer& file) {
   deduct_wait(call, *file);
-  file->read_earliest_time(make_callback<uint64_t>(call));
+  file->read_earliest_time(make_callback<GroupSummary>(call));
 }
 
 void ClientConnection::handle_request(const ClientCall& call, const protocol::MakeDirectoryRequest& request) {
@@ -535,6 +535,7 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::Sh
       if (entry.file) files.push_back(*entry.file);
     }
   }
+  stream_.report_progress(call);  // A running commit has its own timeout.
   commit_finished_appends(context_.loop, files, shut_down);
 }
 

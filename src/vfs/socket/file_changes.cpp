@@ -78,16 +78,18 @@ void commit_finished_appends(EventLoop& loop, std::span<const OpenFilePointer> f
   };
   const auto wait = std::make_shared<Wait>(Wait{std::move(on_done)});  // The pending commits own it.
   wait->timer = loop.create_timer([state = wait.get()] { state->finish_wait(); });
-  wait->timer->set_expiry(Clock::now() + std::chrono::seconds(1));
+  bool has_running_commit = false;
   const Callback<void> end_commit = [wait](const Status& /*status*/) {
     if (--wait->pending_count == 0) wait->finish_wait();
   };
   for (const OpenFilePointer& file : files) {
     MountWriter* const writer = file->find_mount_writer();
-    if (writer == nullptr || !writer->has_finished_appends()) continue;
+    if (writer == nullptr || (!writer->has_staged_writes() && !writer->is_committing())) continue;
+    has_running_commit |= writer->is_committing();
     ++wait->pending_count;
-    writer->commit_writes(end_commit);
+    writer->end_session(end_commit);
   }
+  if (!has_running_commit) wait->timer->set_expiry(Clock::now() + std::chrono::seconds(1));
   end_commit({});
 }
 

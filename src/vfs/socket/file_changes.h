@@ -16,8 +16,8 @@ bool has_several_operations(OpenFile& file, const client_protocol::ChangeRequest
 // Returns the size for ChangeKind::kQuerySize, and otherwise 0.
 void apply_change(OpenFile& file, const client_protocol::ChangeRequest& request, Callback<uint64_t> on_done);
 
-// Commits what programs have appended to open groups, before the end of the session. `on_done` waits for that
-// at most a second, so that a hung file system keeps no job stopped.
+// Calls MountWriter::end_session of `files`. `on_done` waits for a running commit until its timeout, and
+// otherwise at most a second, so that a hung file system keeps no job stopped.
 void commit_finished_appends(EventLoop& loop, std::span<const OpenFilePointer> files,
                              std::function<void()> on_done);
 

@@ -1,6 +1,6 @@
 #!/bin/bash
-# A program keeps `>> GROUP` open. One member's disk fills, or its node server dies. The others, and the full one, get exactly the writes
-# that have succeeded. With trigger=0 no member fails.
+# A program keeps `>> GROUP` open. One member's disk fills, or its node server dies. Each member gets the writes that have
+# succeeded, and the failed one only if the report names it `ok`. With trigger=0 no member fails.
 # user: root
 . "$CASE_COMMON"
 trigger=1
@@ -22,6 +22,10 @@ try:
     os.close(descriptor)
 except OSError as error:
     print(error)
+    report = Path("mnt/results/last").read_text()
+    print(report)
+    if "2 of 3 members ok" in report:
+        expected += data
 print("equal:", *(path.parent.name for path in sorted(Path("hosts").glob(f"*/{name}")) if path.read_bytes() == expected))
 END
 run_command python3 append.py full $((trigger ? 6000000 : 100)) 0
@@ -32,5 +36,4 @@ rm hosts/*/full
 run_command python3 append.py dead 100 "$(get_daemon_pid sim2)"
 expect_output 'Input/output error'
 expect_output 'equal: sim0 sim1$'
-run_tgfs read results/last
-expect_output 'appending the earlier writes succeeded'
+expect_equal "size of sim2's file" 10000 "$(stat -c %s hosts/sim2/dead)"

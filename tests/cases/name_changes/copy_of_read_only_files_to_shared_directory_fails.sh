@@ -2,7 +2,6 @@
 # `tgfs cp -r` copies a tree with read-only files, as a git repository has, into a new directory that 16 nodes share.
 # Nothing fails or pauses, so it must name all nodes as having the tree, and exit with 0. With trigger=0 the files are
 # writable.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir /dev/shm/shared objects
@@ -11,5 +10,5 @@ chmod "$( ((trigger)) && echo 444 || echo 644)" objects/*
 start_session --simulate 16 --ranks-per-node 1 --export data=/dev/shm/shared:rw
 run_tgfs cp -r objects data/
 diff -r objects /dev/shm/shared/objects
-check_known_issue expect_output 'to sim\[0-15\]$'
-check_known_issue expect_status 0
+expect_output 'to sim\[0-15\]$'
+expect_status 0

@@ -3,7 +3,6 @@
 # the descriptor must change the pinned file or fail, and must not make the other file readable. With trigger=0 the
 # private file gets another name.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir export
@@ -15,4 +14,4 @@ mv export/output export/output.1
 name=$( ((trigger)) && echo output || echo other)
 (umask 077; echo private > "export/$name")
 run_command python3 -c 'import os; os.fchmod(3, 0o644)'
-check_known_issue expect_equal 'mode of the file that the program never opened' 600 "$(stat -c %a "export/$name")"
+expect_equal 'mode of the file that the program never opened' 600 "$(stat -c %a "export/$name")"

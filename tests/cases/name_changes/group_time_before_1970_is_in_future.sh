@@ -2,7 +2,6 @@
 # A file's modification time is an hour before 1970, as after an archive with time 0 was extracted east of UTC. A
 # group's stat gives the oldest member's time, so `cp -u` must update it. With trigger=0 the time is an hour after 1970.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir export
@@ -13,4 +12,4 @@ start_mounted_session --simulate 1 --export "data=$PWD/export:rw"
 group=mnt/nodes/@all/files/data/app.conf
 time=$(stat -c %y $group)
 run_command cp -u app.conf $group
-check_known_issue expect_equal "content after cp -u onto a group of $time" new "$(< export/app.conf)"
+expect_equal "content after cp -u onto a group of $time" new "$(< export/app.conf)"

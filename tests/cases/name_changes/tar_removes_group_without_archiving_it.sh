@@ -3,7 +3,6 @@
 # survive, in the archive or on the nodes. tar never opens a file whose size is 0. With trigger=0 it archives each
 # node's own directory.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 for node in sim{0,1}; do mkdir -p hosts/$node/results; echo "energy of $node" > hosts/$node/results/output; done
@@ -13,5 +12,5 @@ run_command tar --remove-files -cf backup.tar -C mnt/nodes "${paths[@]}"
 tar -tvf backup.tar
 for node in sim{0,1}; do
   grep -rqa "energy of $node" backup.tar hosts ||
-    check_known_issue fail_case "tar exited with status $exit_status, and the content of $node is neither in the archive nor on the node"
+    fail_case "tar exited with status $exit_status, and the content of $node is neither in the archive nor on the node"
 done

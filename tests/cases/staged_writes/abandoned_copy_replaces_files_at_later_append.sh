@@ -3,7 +3,6 @@
 # copy fails and was never committed, so a later `>> GROUP` must append to the old content. With trigger=0 only the
 # mount is killed.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0,1}
@@ -32,7 +31,7 @@ wait $writer_pid
 is_readable() { cat $group 2> /dev/null | grep -q '^complete'; }
 wait_until is_readable
 sleep 5
-check_known_issue expect_equal 'contents after the failed copy' 'old content old content' "$(cat hosts/sim{0,1}/file | xargs)"
+expect_equal 'contents after the failed copy' 'old content old content' "$(cat hosts/sim{0,1}/file | xargs)"
 run_command bash -c "/bin/echo appended >> $group"
-check_known_issue expect_status 0
-check_known_issue expect_equal 'contents after the append' 'old content appended old content appended' "$(cat hosts/sim{0,1}/file | xargs)"
+expect_status 0
+expect_equal 'contents after the append' 'old content appended old content appended' "$(cat hosts/sim{0,1}/file | xargs)"

@@ -5,7 +5,6 @@
 # bytes, truncates the file and is `ok`. The group sizes cover the one that leaves a single descriptor free. With
 # trigger=0 the limit is 8,192.
 # user: root
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 mkdir logs
@@ -36,5 +35,5 @@ for file_count in range(485, 505):
         print(f"lost: {lost_count} of {file_count} files lack the appended line; the close {outcome}; {report}")
     os.listdir("mnt/nodes/@all/files/logs")  # This request releases the closed group on the node.
 END
-check_known_issue expect_status 0
-check_known_issue reject_output '^lost:'
+expect_status 0
+reject_output '^lost:'

@@ -2,7 +2,6 @@
 # A job appends a binary record of zeros to its file between the open of `> GROUP` and the commit, and is idle during
 # the commit. The commit must keep the record. With trigger=0 the record has other values.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir export
@@ -19,5 +18,5 @@ with open("export/samples", "ab") as job:
 os.close(descriptor)
 print(os.path.getsize("export/samples") - len(header))
 END
-check_known_issue expect_status 0
-check_known_issue expect_equal "bytes of the job's record" 32 "$output"
+expect_status 0
+expect_equal "bytes of the job's record" 32 "$output"

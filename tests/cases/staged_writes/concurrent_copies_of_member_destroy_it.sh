@@ -3,7 +3,6 @@
 # commit, so that this command works, and the source must survive whether they succeed or not. With trigger=0 they run
 # one after the other.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0,1}
@@ -15,4 +14,4 @@ if ((trigger)); then wait_until test -e hosts/sim1/model.bin; else wait; fi
 copy_member >> statuses
 wait
 cmp -s original hosts/sim0/model.bin ||
-  check_known_issue fail_case "after exit statuses $(xargs < statuses), the members have $(stat -c %s hosts/sim{0,1}/model.bin | xargs) of 52428800 bytes"
+  fail_case "after exit statuses $(xargs < statuses), the members have $(stat -c %s hosts/sim{0,1}/model.bin | xargs) of 52428800 bytes"

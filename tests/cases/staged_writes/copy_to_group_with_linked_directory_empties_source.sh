@@ -3,7 +3,6 @@
 # to releases/@all, in which that file is a member twice. Members keep their content until the commit, so the source
 # must survive. With trigger=0 there is no link.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 for node in sim{0,1}; do
@@ -15,4 +14,4 @@ done
 start_mounted_session --simulate 2 --export 'data=hosts/{node}:rw'
 run_command cp mnt/nodes/sim0/files/data/releases/v2/app.conf mnt/nodes/@all/files/data/releases/@all/app.conf
 expected=$( ((exit_status == 0)) && echo 'new new new new' || echo 'old new old new')
-check_known_issue expect_equal "contents after exit status $exit_status" "$expected" "$(cat hosts/sim{0,1}/releases/v{1,2}/app.conf | xargs)"
+expect_equal "contents after exit status $exit_status" "$expected" "$(cat hosts/sim{0,1}/releases/v{1,2}/app.conf | xargs)"

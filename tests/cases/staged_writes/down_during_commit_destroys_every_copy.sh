@@ -4,7 +4,6 @@
 # trigger=0 `tgfs down` follows the copy.
 # user: root
 # packages: bindfs
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p storage/sim{0,1} remote
@@ -20,4 +19,4 @@ run_tgfs down
 wait $copy_pid || true
 sleep 1
 cmp -s original storage/sim0/model.bin ||
-  check_known_issue fail_case "the members have $(stat -c %s storage/sim{0,1}/model.bin | xargs) of 62914560 bytes after <$output>"
+  fail_case "the members have $(stat -c %s storage/sim{0,1}/model.bin | xargs) of 62914560 bytes after <$output>"

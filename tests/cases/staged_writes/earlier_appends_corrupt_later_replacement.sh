@@ -4,7 +4,6 @@
 # writer first commits the appends of the path's other descriptors. With trigger=0 the program calls fsync after its
 # line.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0,1}
@@ -20,5 +19,5 @@ with open(group, "w") as file:
     file.write("restart\n")
 os.close(descriptor)
 END
-check_known_issue expect_status 0
-check_known_issue expect_equal contents 'restart restart' "$(cat hosts/sim{0,1}/log | xargs)"
+expect_status 0
+expect_equal contents 'restart restart' "$(cat hosts/sim{0,1}/log | xargs)"

@@ -4,7 +4,6 @@
 # allows. With trigger=0 the disk has room.
 # user: root
 # packages: bindfs nodejs
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir storage remote
@@ -13,4 +12,4 @@ bindfs storage remote
 start_mounted_session --simulate 1 --export "data=$PWD/remote:rw"
 run_command node -e 'require("fs").appendFileSync("mnt/nodes/sim0/files/data/log", Buffer.alloc(1044481, "x"))'
 ((exit_status == 0)) || exit 0
-check_known_issue expect_equal 'size after exit status 0' 1044481 "$(stat -c %s storage/log)"
+expect_equal 'size after exit status 0' 1044481 "$(stat -c %s storage/log)"

@@ -3,7 +3,6 @@
 # `failed`. No member may then commit the replacement, also not when another descriptor appends to the file before the
 # close. With trigger=0 the pause starts just before the write, so the discard still reaches the node.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0,1}
@@ -31,5 +30,5 @@ with open(group, "a") as log:
     log.write("appended\n")
 os._exit(0)
 END
-check_known_issue expect_status 0
-check_known_issue expect_equal contents 'old content appended old content appended' "$(cat hosts/sim{0,1}/file | xargs)"
+expect_status 0
+expect_equal contents 'old content appended old content appended' "$(cat hosts/sim{0,1}/file | xargs)"

@@ -2,7 +2,6 @@
 # A program empties GROUP with an open and a close, and a node server crashes between them. If both calls succeed, every
 # member must be empty. With trigger=0 nothing crashes.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0,1}
@@ -18,4 +17,4 @@ os.close(descriptor)
 END
 ((exit_status == 0)) || exit 0
 sleep 2
-check_known_issue expect_equal 'sizes after a successful close' '0 0' "$(stat -c %s hosts/sim{0,1}/file | xargs)"
+expect_equal 'sizes after a successful close' '0 0' "$(stat -c %s hosts/sim{0,1}/file | xargs)"

@@ -3,7 +3,6 @@
 # is replaced. That write may fail, but the appends that have succeeded must be committed, as after any other failure.
 # With trigger=0 the front end crashes between two writes.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0,1}
@@ -23,6 +22,6 @@ for call in lambda: os.write(descriptor, b"last\n"), lambda: time.sleep(4), lamb
     except OSError as error:
         print(error)
 END
-check_known_issue expect_status 0
+expect_status 0
 sleep 2
-check_known_issue expect_equal 'confirmed lines' '1000 1000' "$(grep -hc confirmed hosts/sim{0,1}/log | xargs)"
+expect_equal 'confirmed lines' '1000 1000' "$(grep -hc confirmed hosts/sim{0,1}/log | xargs)"

@@ -4,7 +4,6 @@
 # descriptor is closed first.
 # user: root
 # packages: bindfs
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0,1} storage
@@ -35,5 +34,5 @@ with open(group, "a") as log:
     log.write("appended\n")
 os._exit(0)
 END
-check_known_issue expect_status 0
-check_known_issue expect_equal contents 'old content appended old content appended' "$(cat hosts/sim0/file storage/file | xargs)"
+expect_status 0
+expect_equal contents 'old content appended old content appended' "$(cat hosts/sim0/file storage/file | xargs)"

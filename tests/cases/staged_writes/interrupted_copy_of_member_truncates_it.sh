@@ -3,7 +3,6 @@
 # which may be the only complete file, must keep its content, as with any other cp. With trigger=0 the group lacks the
 # source's node.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0..2}
@@ -16,4 +15,4 @@ sleep 0.02
 kill -TERM $copy_pid
 wait $copy_pid || true
 sleep 1
-cmp -s original hosts/sim0/model.bin || check_known_issue fail_case "the source has $(stat -c %s hosts/sim0/model.bin) of its 104857600 bytes"
+cmp -s original hosts/sim0/model.bin || fail_case "the source has $(stat -c %s hosts/sim0/model.bin) of its 104857600 bytes"

@@ -3,7 +3,6 @@
 # write of a library's earlier descriptor must leave the new file alone. With trigger=0 the file system reports them.
 # user: root
 # packages: bindfs
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir storage remote
@@ -30,5 +29,5 @@ with tgfs.Session() as session:
     except OSError as error:
         print(error)
 END
-check_known_issue expect_status 0
-check_known_issue expect_equal 'new file' 'new content' "$(< storage/state)"
+expect_status 0
+expect_equal 'new file' 'new content' "$(< storage/state)"

@@ -3,7 +3,6 @@
 # crashes after the first block. The next read fails, and the program closes its files. A member has failed during
 # staging, so no member may commit the replacement. With trigger=0 the program's next call is a write.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0,1}
@@ -24,5 +23,5 @@ for call in lambda: os.write(destination, block or os.read(source, 12)), lambda:
     except OSError as error:
         print(error)
 END
-check_known_issue expect_status 0
-check_known_issue expect_equal "sim1's content" 'old content' "$(< hosts/sim1/app.conf)"
+expect_status 0
+expect_equal "sim1's content" 'old content' "$(< hosts/sim1/app.conf)"

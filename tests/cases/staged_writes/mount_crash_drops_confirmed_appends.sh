@@ -3,7 +3,6 @@
 # descriptor may fail, but the appends that have succeeded must be committed, as they are at `tgfs down`. With trigger=0
 # the session ends with `tgfs down` instead.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0,1}
@@ -25,4 +24,4 @@ if ((trigger)); then
   sleep 1
 fi
 run_tgfs down
-check_known_issue expect_equal 'confirmed lines' '1000 1000' "$(grep -hc confirmed hosts/sim{0,1}/log | xargs)"
+expect_equal 'confirmed lines' '1000 1000' "$(grep -hc confirmed hosts/sim{0,1}/log | xargs)"

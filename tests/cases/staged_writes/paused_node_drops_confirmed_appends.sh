@@ -3,7 +3,6 @@
 # write fails. The node recovers before the close. The appends that have succeeded must be committed on it too. With
 # trigger=0 the program does not write during the pause.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0,1}
@@ -24,6 +23,6 @@ time.sleep(6)
 with contextlib.suppress(OSError):
     os.close(descriptor)
 END
-check_known_issue expect_status 0
+expect_status 0
 sleep 2
-check_known_issue expect_equal 'confirmed lines' '1000 1000' "$(grep -hc confirmed hosts/sim{0,1}/log | xargs)"
+expect_equal 'confirmed lines' '1000 1000' "$(grep -hc confirmed hosts/sim{0,1}/log | xargs)"

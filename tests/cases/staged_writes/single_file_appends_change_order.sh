@@ -2,7 +2,6 @@
 # Two descriptors append to one node's file on the mount, as in `program >> F 2>> F`. The first write, of 1 MiB, has
 # returned before the second starts. It must be first in the file. With trigger=0 it has 512 KiB.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir export
@@ -19,5 +18,5 @@ os.close(error)
 os.close(output)
 print("the later write is", len(block) - open("export/log", "rb").read().index(b"error"), "bytes early")
 END
-check_known_issue expect_status 0
-check_known_issue expect_output 'is 0 bytes early'
+expect_status 0
+expect_output 'is 0 bytes early'

@@ -4,7 +4,6 @@
 # after a failure. The close, 10 s later, discards all 100 lines on
 # every node. With trigger=0 the outage takes 1 s.
 # user: root
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 mkdir -p hosts/sim{0,1} mnt
@@ -35,4 +34,4 @@ for call in (lambda: os.write(descriptor, b"pending\n"), lambda: time.sleep(10),
 END
 run_command python3 client.py $((trigger ? 7 : 1))
 sleep 2
-check_known_issue expect_equal 'confirmed lines on the two nodes' 200 "$(cat hosts/*/log | grep -c confirmed || true)"
+expect_equal 'confirmed lines on the two nodes' 200 "$(cat hosts/*/log | grep -c confirmed || true)"

@@ -3,7 +3,6 @@
 # name, and closes. The first program's close must not put its earlier bytes over the later ones: another tgfs writer
 # first commits a file's pending replacement. With trigger=0 the file is not renamed.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0,1}
@@ -21,5 +20,5 @@ with open(directory + sys.argv[1], "w") as file:
     file.write("later\n")
 os.close(descriptor)
 END
-check_known_issue expect_status 0
-check_known_issue expect_equal contents 'later later' "$(cat hosts/sim{0,1}/"$name" | xargs)"
+expect_status 0
+expect_equal contents 'later later' "$(cat hosts/sim{0,1}/"$name" | xargs)"

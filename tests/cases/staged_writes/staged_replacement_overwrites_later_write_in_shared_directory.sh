@@ -3,7 +3,6 @@
 # sim0, and closes. The first program's close must not put its earlier bytes over the later ones. With trigger=0 each
 # node has its own directory.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0,1}
@@ -18,5 +17,5 @@ with open("mnt/nodes/sim0/files/data/file", "w") as file:
     file.write("later\n")
 os.close(descriptor)
 END
-check_known_issue expect_status 0
-check_known_issue expect_equal content later "$(< hosts/sim0/file)"
+expect_status 0
+expect_equal content later "$(< hosts/sim0/file)"

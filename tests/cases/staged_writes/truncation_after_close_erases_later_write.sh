@@ -3,7 +3,6 @@
 # node writes the file anew. The earlier truncation must not erase that content. No daemon fails or pauses. With
 # trigger=0 the process waits 0.1 s.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir export
@@ -33,5 +32,5 @@ int main(int argument_count, char** arguments) {
 }
 END
 run_command ./program $trigger
-check_known_issue expect_status 0
-check_known_issue expect_equal 'lost writes of 50' 0 "$output"
+expect_status 0
+expect_equal 'lost writes of 50' 0 "$output"

@@ -1,25 +1,31 @@
 """Compares seeded random writes, commits, reads and changes of names with a model of the nodes' disks."""
 
 import contextlib
+import dataclasses
 import errno
+import itertools
 import json
 import os
 import random
 import shutil
+import signal
 import subprocess
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import tgfs
-from tgfs_testing import generate_workload
+from tgfs_testing import generate_workload, wait_until
 from tgfs_testing.exports import describe_tree
 from tgfs_testing.processes import run_in_pid_namespace
+from tgfs_testing.session import is_process_alive
 
 NODES = ("sim0", "sim1", "sim2")
 FILE_NAMES = ("first", "second")
 DISK_BYTES = 16 << 20
 MAX_FILE_BYTES = 2 << 20
+MAX_OPERATION_BYTES = 512 << 10
 STEP_COUNT = 120
 
 
@@ -36,12 +42,13 @@ class MountDescriptor:
         self.run, self.descriptor, self.flag = run, descriptor, flag
         self.is_partial = any(node in run.dead_nodes for node, _ in keys)
         self.must_fail = self.is_partial and not has_quorum
+        self.has_quorum = has_quorum
         self.is_group = len(keys) > 1
         self.keys = {key for key in keys if key[0] not in run.dead_nodes}
         self.lost_keys = set()  # Their node server has died since the open.
         self.is_replacing = flag == os.O_TRUNC
         self.staged_writes = []
-        self.is_used = self.has_failed = False
+        self.is_used = self.has_failed = self.has_new_append = False
 
     def call(self, function, *arguments):
         """Return the errno, or 0."""
@@ -57,7 +64,7 @@ class MountDescriptor:
 
     def write_data(self, data, offset):
         error_code = self.call(os.pwrite, data, offset or 0)
-        self.is_used = True
+        self.is_used, self.has_new_append = True, self.flag == os.O_APPEND
         if self.has_failed:
             assert error_code
             return
@@ -66,24 +73,21 @@ class MountDescriptor:
         assert not self.has_failed or self.must_fail or self.lost_keys or self.run.full_nodes
         if not self.is_group:
             self.apply_staged_writes(self.keys)  # The data differs from the old content.
-            self.run.check_write(
-                min(self.keys), (data, offset), not error_code, error_code == errno.EINPROGRESS
-            )
-        elif self.is_replacing or self.flag == os.O_APPEND:
+            self.run.check_write(min(self.keys), (data, offset), not error_code, error_code == errno.ENOSPC)
+        elif self.is_replacing:
             self.staged_writes.append((data, offset))
-            if self.must_fail and (self.read_report()[0] or not self.run.full_nodes):
-                self.apply_staged_writes(self.keys)
-            else:
-                assert not self.has_failed or not self.read_report()[0]
-                if self.has_failed and not self.is_replacing:
-                    self.staged_writes.pop()
-                    assert not self.staged_writes or self.read_report()[1] >= {
-                        node for node, _ in self.keys - self.lost_keys
-                    }
-                    self.apply_staged_writes(self.keys - self.lost_keys)
+            assert not self.has_failed or not self.read_report()[0]
+        elif error_code == errno.EHOSTUNREACH:
+            assert self.flag == os.O_APPEND
+            assert not self.has_quorum
+            assert not self.read_report()[0]
         else:
             ok_nodes, unknown_nodes = self.read_report()
             assert not ok_nodes & {node for node, _ in self.lost_keys}
+            if self.flag == os.O_APPEND:
+                assert not self.must_fail
+                if not ok_nodes and len(data) > MAX_OPERATION_BYTES:
+                    return  # A member has failed before the last part.
             for key in self.keys - self.lost_keys:
                 self.run.check_write(key, (data, offset), key[0] in ok_nodes, key[0] in unknown_nodes)
 
@@ -102,10 +106,12 @@ class MountDescriptor:
         if self.has_failed:
             assert error_code or not (self.is_group or self.flag or function is os.fsync)
         elif not is_first_close:
-            has_work = self.is_replacing or self.staged_writes
-            self.apply_staged_writes(self.keys - self.lost_keys)
+            has_work = self.is_replacing or (self.is_group and self.has_new_append)
+            keys = set() if self.is_replacing and self.lost_keys else self.keys - self.lost_keys
+            self.apply_staged_writes(keys)
+            self.has_new_append = False
             if has_work and self.is_group:
-                assert self.read_report()[0] == {node for node, _ in self.keys - self.lost_keys}
+                assert self.read_report()[0] == {node for node, _ in keys}
             self.has_failed = bool(has_work and self.lost_keys)
             assert bool(error_code) == bool(
                 self.is_partial or (self.lost_keys and (has_work or function is os.fsync))
@@ -325,6 +331,388 @@ def test_disks_match_the_model(start_cluster, tmp_path, seed):
             print(step.__name__, f"dead={run.dead_nodes} full={run.full_nodes}")
             step()
             run.check_disks()
+
+
+@dataclasses.dataclass(eq=False)
+class Replacement:
+    """What an O_TRUNC descriptor has staged for one inode."""
+
+    content: bytes = b""  # That of a local file, without `job_bytes`.
+    job_bytes: bytes = b""
+    write_index: int = 0
+    is_superseded: bool = False
+
+
+@dataclasses.dataclass(eq=False)
+class Writer:
+    descriptor: int
+    flag: int
+    is_group: bool
+    files: list  # (node, descriptor of the local file) for each member.
+    replacements: dict  # By inode number, until the commit.
+    lost_nodes: set = dataclasses.field(default_factory=set)
+    position: int = 0
+    has_failed: bool = False
+    must_close: bool = False
+
+
+@dataclasses.dataclass(eq=False)
+class Reader:
+    descriptor: int
+    node: str
+    local_file: int
+    position: int = 0
+    is_lost: bool = False
+
+
+def read_whole_file(descriptor):
+    return os.pread(descriptor, os.fstat(descriptor).st_size, 0)
+
+
+def get_inode_number(descriptor):
+    return os.fstat(descriptor).st_ino
+
+
+class InterleavedRun:
+    """Several descriptors of the mount are open at once. The model is a tree of local files, with the same
+    links and shared directories, which gets each change when the nodes should apply it."""
+
+    DIRECTORIES = ("own/sim0", "own/sim1", "own/sim2", "shared")
+
+    def __init__(self, cluster, root, seed):
+        self.cluster, self.roots, self.generator = (
+            cluster,
+            (root / "nodes", root / "model"),
+            random.Random(seed),
+        )
+        self.writers, self.readers, self.write_index = [], [], 0
+        self.writers_beside_readers = set()  # Those beside which a reader may have been left unfinished.
+        self.names = {"own": ["a", "b", "hard"], "shared": ["a", "b", "hard"]}
+        for tree, directory in itertools.product(self.roots, self.DIRECTORIES):
+            for path in (tree / directory).glob("*"):
+                path.unlink()
+            (tree / directory).mkdir(parents=True, exist_ok=True)
+            for name in "ab":
+                (tree / directory / name).write_text(f"{name} of {directory}\n")
+            (tree / directory / "hard").hardlink_to(tree / directory / "a")
+            (tree / directory / "soft").symlink_to("a")
+        self.record_pids()
+
+    def record_pids(self):
+        # No step starts a child process while a writer is open: it would close a duplicate, and so commit.
+        self.daemons = self.cluster.get_topology()
+        self.mount_pid = self.cluster.find_mount_pid()
+
+    def get_local_path(self, tree_index, export, node, name):
+        return self.roots[tree_index] / ("shared" if export == "shared" else f"own/{node}") / name
+
+    def get_mount_path(self, export, nodes, name):
+        selector = nodes[0] if len(nodes) == 1 else "@all:timeout=60s"
+        return self.cluster.mount / f"nodes/{selector}/files/{export}/{name}"
+
+    def choose_file(self):
+        export = self.generator.choice(["own", "shared"])
+        return export, self.generator.choice([*self.names[export], "soft"])
+
+    def generate_data(self):
+        max_size = self.generator.choices([40, 20_000, 700_000], weights=[12, 6, 1])[0]
+        return self.generator.randbytes(self.generator.randint(8, max_size))
+
+    def check_disks(self):
+        for directory in self.DIRECTORIES:
+            names = sorted(os.listdir(self.roots[1] / directory))
+            assert sorted(os.listdir(self.roots[0] / directory)) == names
+            for name in names:
+                actual, expected = ((tree / directory / name).read_bytes() for tree in self.roots)
+                is_equal = actual == expected
+                assert is_equal, f"{directory}/{name}: expected {len(expected)} bytes, got {len(actual)}"
+
+    def list_replacements(self, file):
+        number = get_inode_number(file)
+        return [writer.replacements[number] for writer in self.writers if number in writer.replacements]
+
+    def has_shared_replacement(self, files):
+        """Only its own node sees a change of a shared file as that of tgfs."""
+        shared_numbers = {path.stat().st_ino for path in (self.roots[1] / "shared").iterdir()}
+        return any(
+            get_inode_number(file) in shared_numbers and self.list_replacements(file) for _, file in files
+        )
+
+    def open_writer(self):
+        export, name = self.choose_file()
+        nodes = self.generator.choice([NODES, NODES, [self.generator.choice(NODES)]])
+        flag = self.generator.choice([os.O_APPEND, os.O_TRUNC])
+        if len(self.writers) >= 4:
+            return
+        files = [(node, os.open(self.get_local_path(1, export, node, name), os.O_RDWR)) for node in nodes]
+        print(f"  {export}/{name} on {nodes}, flag={flag:#o}")
+        descriptor = os.open(self.get_mount_path(export, nodes, name), os.O_WRONLY | flag)
+        os.fstat(descriptor)  # Makes the close synchronous.
+        is_foreign = len(nodes) == 1 and export == "shared" and flag == os.O_TRUNC
+        self.write_index += 1
+        numbers = {get_inode_number(file) for _, file in files if flag == os.O_TRUNC}
+        replacements = {number: Replacement(write_index=self.write_index) for number in numbers}
+        writer = Writer(descriptor, flag, len(nodes) > 1, files, replacements)
+        others = [other for other in self.writers if numbers & other.replacements.keys()]
+        self.writers.append(writer)
+        if is_foreign:
+            # The other nodes see only that the file has been rewritten.
+            self.write_data(writer, b"rewritten" + self.generate_data()[:40])
+            self.close_writer(writer)
+            for other in others:
+                other.must_close = True
+
+    def apply_change(self, file, data, offset):
+        """Write to a local file, and to the replacements of it."""
+        os.pwrite(file, data, os.fstat(file).st_size if offset is None else offset)
+        for replacement in self.list_replacements(file):
+            if offset is None and (replacement.job_bytes or replacement.is_superseded):
+                replacement.job_bytes += data
+            elif not replacement.is_superseded:
+                replacement.content = apply_write(replacement.content, data, offset)
+
+    def commit_replacements(self, writer):
+        replacements, writer.replacements = writer.replacements, {}
+        for number, file in {get_inode_number(file): file for _, file in writer.files}.items():
+            if number not in replacements or replacements[number].is_superseded:
+                continue
+            replacement = replacements[number]
+            os.ftruncate(file, 0)
+            os.pwrite(file, replacement.content + replacement.job_bytes, 0)
+            for other in self.list_replacements(file):
+                other.is_superseded = other.write_index < replacement.write_index
+                other.job_bytes = min(other.job_bytes, replacement.job_bytes, key=len)
+
+    def write_data(self, writer, data):
+        is_append = writer.flag == os.O_APPEND
+        print(f"  {len(data)} bytes to {writer.descriptor}")
+        error_code = get_error_code(os.write, writer.descriptor, data)
+        assert bool(error_code) == bool(writer.has_failed or writer.lost_nodes), os.strerror(error_code)
+        had_failed, writer.has_failed = writer.has_failed, bool(error_code)
+        if error_code and (had_failed or writer.replacements or not writer.is_group):
+            writer.replacements = {}
+            return
+        if error_code and "0 of 3 members ok" in (self.cluster.mount / "results/last").read_text():
+            return
+        offset = None if is_append else writer.position
+        writer.position += len(data)
+        self.write_index += 1
+        if not writer.is_group and any(entry.is_superseded for entry in writer.replacements.values()):
+            writer.replacements = {}
+        for replacement in writer.replacements.values():
+            replacement.content = apply_write(replacement.content, data, offset)
+            replacement.write_index, replacement.is_superseded = self.write_index, False
+        if not writer.replacements:
+            for node, file in writer.files:
+                if node not in writer.lost_nodes:
+                    self.apply_change(file, data, offset)
+        elif not writer.is_group:
+            self.commit_replacements(writer)
+
+    def write_to_any(self):
+        writer = self.generator.choice(self.writers or [None])
+        if writer is None or writer.must_close:
+            return
+        others = [
+            other
+            for other in self.writers
+            if other is not writer
+            and any(get_inode_number(file) in other.replacements for _, file in writer.files)
+        ]
+        if writer.flag == os.O_APPEND or not writer.replacements:
+            if writer.flag != os.O_APPEND and any(
+                entry.job_bytes or entry.is_superseded
+                for other in others
+                for entry in other.replacements.values()
+            ):
+                return  # The write could overwrite appended bytes, whose offsets the model lacks.
+            if writer.flag == os.O_APPEND and self.has_shared_replacement(writer.files):
+                for other in others:
+                    other.must_close = True
+        has_empty_file = any(os.fstat(file).st_size == 0 for _, file in writer.files)
+        self.write_data(writer, self.generate_data())
+        if has_empty_file and writer.flag == os.O_APPEND:
+            self.commit_writer(writer, os.fsync)  # The append repeats a file that another member has written.
+
+    def commit_writer(self, writer, function):
+        print(f"  {function.__name__} of {writer.descriptor}")
+        error_code = get_error_code(function, writer.descriptor)
+        is_prefix = any(
+            read_whole_file(file).startswith(replacement.content) and not replacement.is_superseded
+            for _, file in writer.files
+            if (replacement := writer.replacements.get(get_inode_number(file)))
+        )
+        may_be_refused = is_prefix and (self.readers or writer in self.writers_beside_readers)
+        assert not error_code or writer.has_failed or writer.lost_nodes or may_be_refused, os.strerror(
+            error_code
+        )
+        assert error_code or not (writer.has_failed or (writer.lost_nodes and writer.replacements))
+        if error_code:
+            writer.has_failed |= bool(writer.replacements)
+            writer.must_close, writer.replacements = True, {}
+        self.commit_replacements(writer)
+
+    def close_writer(self, writer):
+        self.commit_writer(writer, os.close)
+        self.writers.remove(writer)
+        for _, file in writer.files:
+            os.close(file)
+
+    def close_any(self):
+        if self.writers:
+            self.close_writer(self.generator.choice(self.writers))
+
+    def sync_any(self):
+        if self.writers:
+            self.commit_writer(
+                self.generator.choice(self.writers), self.generator.choice([os.fsync, close_duplicate])
+            )
+
+    def append_as_job(self):
+        (export, name), node, data = self.choose_file(), self.generator.choice(NODES), self.generate_data()
+        print(f"  {len(data)} bytes to {export}/{name} on {node}")
+        for tree_index in (0, 1):
+            with self.get_local_path(tree_index, export, node, name).open("ab") as file:
+                file.write(data)
+                for replacement in self.list_replacements(file.fileno()):
+                    replacement.job_bytes += data
+
+    def open_reader(self):
+        (export, name), node = self.choose_file(), self.generator.choice(NODES)
+        if len(self.readers) < 3:
+            descriptor = os.open(self.get_mount_path(export, [node], name), os.O_RDONLY)
+            local_file = os.open(self.get_local_path(1, export, node, name), os.O_RDONLY)
+            self.readers.append(Reader(descriptor, node, local_file))
+
+    def read_from_any(self):
+        if not self.readers:
+            return
+        reader, size = self.generator.choice(self.readers), self.generator.choice([5, 5000, 100_000])
+        self.writers_beside_readers.update(self.writers)
+        try:
+            data = os.read(reader.descriptor, size)
+        except OSError:
+            assert reader.is_lost
+        else:
+            is_equal = data == os.pread(reader.local_file, size, reader.position)
+            assert is_equal
+            reader.position += len(data)
+        if self.generator.random() < 0.4:
+            self.close_reader(reader)
+
+    def close_reader(self, reader):
+        self.writers_beside_readers.update(self.writers)
+        self.readers.remove(reader)
+        assert not get_error_code(os.close, reader.descriptor) or reader.is_lost
+        os.close(reader.local_file)
+
+    def copy_member(self):
+        """Copy a member to its group as cp does, which a signal may interrupt."""
+        (export, name), node = self.choose_file(), self.generator.choice(NODES)
+        files = [(node, os.open(self.get_local_path(1, export, node, name), os.O_RDWR)) for node in NODES]
+        content = self.get_local_path(1, export, node, name).read_bytes()
+        size = self.generator.choice([len(content), self.generator.randint(0, len(content))])
+        print(f"  {size} of {len(content)} bytes of {export}/{name} on {node}")
+        if not any(self.list_replacements(file) for _, file in files):
+            self.writers_beside_readers.update(self.writers)
+            with self.get_mount_path(export, [node], name).open("rb", buffering=0) as source:
+                destination = os.open(self.get_mount_path(export, NODES, name), os.O_WRONLY | os.O_TRUNC)
+                os.fstat(destination)
+                os.write(destination, source.read() if size == len(content) else source.read(size))
+            assert get_error_code(os.close, destination) == (0 if size == len(content) else errno.EIO)
+            for _, file in files if size == len(content) else []:
+                os.ftruncate(file, 0)
+                os.pwrite(file, content, 0)
+        for _, file in files:
+            os.close(file)
+
+    def rename_file(self):
+        export = self.generator.choice(["own", "shared"])
+        index, new_name = self.generator.choice([1, 2]), f"name{self.generator.getrandbits(32)}"
+        old_name, self.names[export][index] = self.names[export][index], new_name
+        for tree_index, node in itertools.product((0, 1), NODES[:1] if export == "shared" else NODES):
+            self.get_local_path(tree_index, export, node, old_name).rename(
+                self.get_local_path(tree_index, export, node, new_name)
+            )
+
+    def pause_daemon(self):
+        """The pause overlaps the next steps."""
+        pid = self.generator.choice([self.mount_pid, *(daemon.pid for daemon in self.daemons.values())])
+        os.kill(pid, signal.SIGSTOP)
+        timer = threading.Timer(self.generator.uniform(0.001, 0.05), os.kill, (pid, signal.SIGCONT))
+        timer.start()
+        for step in self.generator.choices([self.write_to_any, self.close_any, self.read_from_any], k=2):
+            step()
+        timer.join()
+
+    def kill_daemon(self):
+        name = self.generator.choice(["mount", *self.daemons])
+        print(f"  {name}")
+        pid = self.mount_pid if name == "mount" else self.daemons[name].pid
+        os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: not is_process_alive(pid), f"the exit of {name}")
+        if name != "mount" and self.daemons[name].role == "front_end":
+            self.wait_for_mount()  # A call that the crash interrupts has an unknown outcome.
+        for reader in self.readers:
+            reader.is_lost |= name in ("mount", reader.node)
+        for writer in self.writers:
+            writer.lost_nodes |= {node for node, _ in writer.files if name in ("mount", node)}
+            writer.has_failed |= name == "mount"
+        for step in self.generator.choices([self.write_to_any, self.sync_any], k=2):
+            step()
+            self.check_disks()
+        self.close_descriptors()
+        if name != "mount" and self.daemons[name].role != "front_end":
+            self.cluster.start_daemons(name)
+        self.cluster.wait_until_healthy()
+        self.wait_for_mount()
+        self.record_pids()
+
+    def wait_for_mount(self):
+        def is_complete():
+            with contextlib.suppress(OSError):
+                return self.get_mount_path("own", NODES, "a").read_bytes().startswith(b"complete: 3 of 3")
+            return False
+
+        wait_until(is_complete, "a complete read on the mount")
+
+    def close_descriptors(self):
+        while self.writers:
+            self.close_any()
+            self.check_disks()
+        while self.readers:
+            self.close_reader(self.readers[0])
+
+    def run_steps(self):
+        weights = {
+            self.open_writer: 12,
+            self.write_to_any: 25,
+            self.close_any: 9,
+            self.sync_any: 3,
+            self.append_as_job: 6,
+            self.open_reader: 3,
+            self.read_from_any: 6,
+            self.copy_member: 3,
+            self.rename_file: 3,
+            self.pause_daemon: 1.5,
+            self.kill_daemon: 0.7,
+        }
+        for step in self.generator.choices(list(weights), weights=weights.values(), k=STEP_COUNT):
+            print(step.__name__)
+            step()
+            self.check_disks()
+        self.close_descriptors()
+
+
+@pytest.mark.parametrize("first_seed", range(0, int(os.environ.get("TGFS_MODEL_SEED_COUNT", "20")), 5))
+def test_interleaved_descriptors_match_local_files(start_cluster, tmp_path, first_seed):
+    exports = [f"own={tmp_path}/nodes/own/{{node}}:rw", f"shared={tmp_path}/nodes/shared:rw"]
+    cluster = start_cluster(
+        generate_workload(len(NODES), 1), "--fan-out", 2, *(f"--export={export}" for export in exports)
+    )
+    for seed in range(first_seed, first_seed + 5):
+        print(f"seed {seed}")
+        InterleavedRun(cluster, tmp_path, seed).run_steps()
 
 
 def remove_tree(path):

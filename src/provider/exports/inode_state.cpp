@@ -1,0 +1,141 @@
+#include "provider/exports/inode_state.h"
+
+#include <map>
+
+#include "base/common/memory_budget.h"
+#include "provider/exports/running_commit.h"
+
+namespace tgfs {
+namespace {
+
+// One system call appends this much, so no other process's append comes between these bytes.
+constexpr uint64_t kMaxAppendBytes = uint64_t{16} << 20;
+
+using InodeKey = std::pair<dev_t, ino_t>;
+
+struct Registry {
+  std::mutex mutex;
+  std::map<InodeKey, std::weak_ptr<InodeState>> states;
+};
+
+// Never destroyed, because a blocked worker thread can outlive `main`.
+Registry& get_registry() {
+  static Registry& registry = *new Registry;
+  return registry;
+}
+
+InodeKey get_inode_key(const Inode& inode) { return {inode.get_status().st_dev, inode.get_status().st_ino}; }
+
+}  // namespace
+
+std::shared_ptr<InodeState> InodeState::share_state(const InodePointer& inode) {
+  const std::scoped_lock lock(get_registry().mutex);
+  std::weak_ptr<InodeState>& shared = get_registry().states[get_inode_key(*inode)];
+  std::shared_ptr<InodeState> state = shared.lock();
+  if (!state) shared = state = std::make_shared<InodeState>(inode);
+  return state;
+}
+
+InodeState::~InodeState() {
+  const std::scoped_lock lock(get_registry().mutex);
+  const auto position = get_registry().states.find(get_inode_key(*inode_));
+  if (position != get_registry().states.end() && position->second.expired())
+    get_registry().states.erase(position);
+}
+
+void InodeState::remove_unfinished_reader(bool is_abandoned) {
+  if (is_abandoned) ++abandoned_reader_count_;
+  --unfinished_reader_count_;
+}
+
+bool InodeState::has_unfinished_reader(uint64_t abandoned_count) const {
+  return unfinished_reader_count_ > 0 || abandoned_reader_count_ != abandoned_count;
+}
+
+std::vector<std::shared_ptr<StagedReplacement>> InodeState::list_replacements() {
+  std::vector<std::shared_ptr<StagedReplacement>> replacements;
+  replacements_.remove_if([&](const std::weak_ptr<StagedReplacement>& entry) {
+    const std::shared_ptr<StagedReplacement> replacement = entry.lock();
+    if (replacement) replacements.push_back(replacement);
+    return !replacement;
+  });
+  return replacements;
+}
+
+void InodeState::add_replacement(const std::shared_ptr<StagedReplacement>& replacement) {
+  replacements_.remove_if([](const auto& entry) { return entry.expired(); });
+  replacements_.push_back(replacement);
+}
+
+Status InodeState::commit_replacement(StagedReplacement& replacement, const WriteRequest& request) {
+  return replacement.commit_content(request).map([&] {
+    for (const auto& other : list_replacements()) {
+      if (other.get() != &replacement) other->record_commit(replacement);
+    }
+  });
+}
+
+void InodeState::add_appends(std::shared_ptr<StagedAppends> appends) {
+  appends_.push_back(std::move(appends));
+  has_staged_appends_ = true;
+}
+
+void InodeState::remove_appends(const std::shared_ptr<StagedAppends>& appends) {
+  appends_.remove(appends);
+  has_staged_appends_ = !appends_.empty();
+}
+
+Status InodeState::commit_appends(StagedAppends& appends, uint64_t end) {
+  const RunningCommit commit;
+  const uint64_t size = end - std::min<uint64_t>(end, appends.committed_size);
+  MemoryReservation memory(get_process_budget(), MemoryUse::kFileContent);
+  if (!memory.resize(std::min(size, kMaxAppendBytes))) memory.force_size(std::min(size, kCopyChunkBytes));
+  while (appends.status && appends.committed_size < end) {
+    const uint64_t offset = appends.committed_size;
+    appends.status = mark_unknown(appends.bytes.read_bytes(offset, std::min(memory.size(), end - offset))
+                                      .and_then([&](const std::string& data) {
+                                        appends.bytes.release_range(offset, data.size());
+                                        appends.committed_size += data.size();
+                                        return append_data(*appends.target, data);
+                                      }));
+    RunningCommit::record_progress();
+  }
+  return appends.status;
+}
+
+void InodeState::commit_earlier_appends(TimePoint time) {
+  for (const auto& appends : appends_) {
+    if (appends->last_write_time < time) std::ignore = commit_appends(*appends, appends->returned_size);
+  }
+}
+
+Status InodeState::append_data(const WritableInode& target, std::string_view data) {
+  return target.append_data(data).map([&](uint64_t end) {
+    for (const auto& replacement : list_replacements()) replacement->record_append(data, end);
+  });
+}
+
+Status InodeState::change_range(const WritableInode& target, uint64_t end,
+                                const std::function<Status(const FileDescriptor&)>& change,
+                                const std::function<Status(StagedBytes&)>& apply) {
+  return target.change_file(/*is_append=*/false, change).map([&] {
+    for (const auto& replacement : list_replacements()) replacement->record_change(apply, end);
+  });
+}
+
+void finish_commits(Duration stall_timeout) {
+  std::vector<std::shared_ptr<InodeState>> states;
+  std::unique_lock lock(get_registry().mutex);
+  for (const auto& [key, state] : get_registry().states) states.push_back(state.lock());
+  lock.unlock();
+  for (const auto& state : states) {
+    if (!state || !state->has_staged_appends()) continue;
+    run_detached([state, commit = std::make_shared<RunningCommit>()] {
+      const auto inode_lock = state->lock_inode();
+      state->commit_earlier_appends();
+    });
+  }
+  wait_for_running_commits(stall_timeout);
+}
+
+}  // namespace tgfs
