@@ -52,3 +52,19 @@ version 2.
 
 No search interval sees every step, so `watch` asks `sacct` before it ends a job, and counts a step that has ended within `--after` as progress. The batch script's reaped
 children would need no accounting, but a monitor loop in the script would then hide every hang. The query was tested with a mock of `sacct`, not with slurmdbd.
+
+## The first failure
+
+The earliest timestamp named an innocent rank in 5 of 24 MPICH crashes. A timestamp says when a node server noticed a zombie, and Hydra reacts to a closed
+socket before the failing rank is one. Hosts' clocks differ too.
+
+| option | verdict |
+| --- | --- |
+| The kernel's time of an exit | Not available without `taskstats` or a tracer, which need rights or disturb the job. |
+| Only the order of arrival | Not enough: Hydra's victims can arrive first. |
+| Rank the kinds of end, and name all candidates without an order (chosen) | A fault or a status outranks `SIGKILL`. Two ends have an order only if they arrive in two results, or 5 ms apart. |
+
+It delays the report of a failure other than a fault by 300 ms, and reads the ranks' `status` once more at each refresh.
+
+Two pairs look alike from outside, and stay open. A canceled job whose ranks handle `SIGTERM` ends with `SIGKILL` for all, as MPICH's does after `MPI_Abort`; `watch` gives
+both the status 6 and names no single rank. A wrapper's probe that exits with 1 looks like its program's failure until the wrapper goes on.
