@@ -15,4 +15,4 @@ caller's earlier one (after a timeout whose report never arrived), and a number 
 
 **Cost.** One journal record for each process session with a writable file.
 
-**Limit.** If a remote command's link is cut between its open and its write, and the command exits, the front end learns nothing of that write.
+**Limit.** If a remote program has written to a file before, loses its link during the next write and exits, the front end learns nothing of that write.

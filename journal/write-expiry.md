@@ -44,7 +44,8 @@ paused node was given up. That doubled the 10 s, and starved the 63 other writes
 - After the loss of a node server during a write, its successor gets no write for the rest of that expiry.
 - An open for writing on a link without a good sample costs two small messages. A write on a new bypass link costs one more round trip.
 - A write of several round trips fails if its client is stopped for the whole `timeout`.
+- A write on the mount that loses its connection fails at its deadline, or after 10 s, not at once.
 - Reads carry one more byte a request, and 8 more bytes in each header of the client protocol.
 
-**Limits.** See `docs/guarantees.md`. A successor of the front end could close the last one by holding all writes for 10 s, which would make `resume`
+**Limits.** See `docs/guarantees.md`. A successor of the front end could close the last one by holding all writes for 10 s, which would make every write
 wait after each replacement, for a case that needs two faults.

@@ -18,14 +18,11 @@
 
 #include <list>
 
+#include "base/common/write_expiry_limit.h"
 #include "protocol/front_end/write_scope.h"
 #include "protocol/overlay/coordinator.h"
 
 namespace tgfs {
-
-// No expiry is further ahead than this, which thus bounds each wait for one. The front end gives up a node
-// that is late for as long.
-inline constexpr Duration kMaxExpiryDistance = std::chrono::seconds(10);
 
 struct WriteCall {
   std::shared_ptr<const TimePoint> caller_expiry;  // See GroupService::set_write_expiry. May be null.

@@ -4,6 +4,7 @@
 #include <sys/random.h>
 #include <sys/socket.h>
 
+#include "base/common/write_expiry_limit.h"
 #include "base/selectors/path.h"
 #include "runtime/client_protocol/unix_socket.h"
 
@@ -179,6 +180,10 @@ void Channel::advance() {
                std::max(calls_.at(input_.header.call).expiry, Clock::now() + kDeadlineTolerance));
   while (get_wakeup() <= now) {
     const CallId id = expiries_.begin()->second;
+    if (calls_.at(id).is_lost) {
+      abandon_call(id, make_reset_error());
+      continue;
+    }
     const bool is_arriving = input_.payload && input_.header.call == id;
     abandon_call(id, {ETIMEDOUT, fmt::format("{} within the timeout of {}",
                                              is_arriving ? "only a part of the response arrived"
@@ -333,7 +338,14 @@ void Channel::handle_hello_reply(const HelloRequest::Reply& reply) {
   for (const auto& [id, call] : calls_) {
     if (call.is_lost) lost_calls.push_back(id);
   }
-  for (const CallId id : lost_calls) abandon_call(id, make_reset_error());
+  // But a successor does not know the expiry that its predecessor has sent to the nodes.
+  for (const CallId id : lost_calls) {
+    if (const auto found = calls_.find(id); found != calls_.end() && found->second.options.has_members) {
+      set_expiry(id, std::min(found->second.expiry, Clock::now() + kMaxExpiryDistance));
+    } else {
+      abandon_call(id, make_reset_error());
+    }
+  }
 }
 
 void Channel::handle_progress(CallId id) {

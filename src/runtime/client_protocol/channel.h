@@ -32,6 +32,8 @@ struct CallOptions {
   std::function<void(Bytes)> on_shared_payload;  // Precedes the completion. The channel outlives them.
   // The request waits until its start can be dated by the front end's clock. `on_unknown_outcome` implies it.
   bool needs_server_time = false;
+  // If the call is lost with its connection, it fails only when no node can start it any more.
+  bool has_members = false;
 };
 
 // Returns the `timeout` of the path `text`, or the default if that is malformed.

@@ -195,6 +195,7 @@ void RemoteFile::apply_change(ChangeRequest request, Completion<uint64_t> on_don
   // No caller waits for the last close of a mount's file.
   if (kind == ChangeKind::kFinish && is_on_mount_) options.timeout = kNoTimeout;
   if (has_effect) options.on_unknown_outcome = [response] { response->is_unknown = true; };
+  options.has_members = !opened_->unknown_report.empty();
   // The nodes' record of a name's change may be that of its check.
   if (kind == ChangeKind::kWrite && !traits_.has_mount_writer && (flags_ & kNameFlag) == 0 &&
       !opened_->unknown_report.empty() && request.data.size() <= kMaxWriteBytes &&

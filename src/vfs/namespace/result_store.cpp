@@ -33,6 +33,13 @@ uint64_t count_report_bytes(const StoredReport& report) {
 
 }  // namespace
 
+tl::unexpected<Error> make_lost_report_error() {
+  return make_error(
+      ENODATA,
+      "the report of this process session's latest write is pending, dropped, or may be lost with a "
+      "connection or a front end; its outcome is unknown");
+}
+
 // The keys of the reports sort before the others.
 ResultStore::ResultStore(std::shared_ptr<MemoryBudget> budget, std::shared_ptr<StateJournal> journal)
     : budget_(std::move(budget)), journal_(std::move(journal)) {
@@ -138,6 +145,12 @@ void ResultStore::begin_term(uint64_t term) {
   record_forgotten_clients();
 }
 
+uint64_t ResultStore::get_last_operation(ClientId client_id) const {
+  const auto found = clients_.find(client_id);
+  const std::optional<uint64_t> index = found != clients_.end() ? found->second.last_index : std::nullopt;
+  return index ? reports_.at(*index)->operation : 0;
+}
+
 void ResultStore::record_lost_write(ClientId client_id) {
   clients_[client_id].has_lost_report = true;
   save_client(client_id);
@@ -188,11 +201,8 @@ Result<std::shared_ptr<StoredReport>> ResultStore::find_report(const Path& path)
 Result<std::shared_ptr<StoredReport>> ResultStore::find_last_report(const Path& path) const {
   const auto found = clients_.find(path.options.client_id);
   const Client client = found != clients_.end() ? found->second : Client();
-  if (client.has_lost_report || client.has_lost_writer || (!client.last_index && has_forgotten_clients_)) {
-    return make_error(ENODATA,
-                      "the report of this process session's latest write was dropped, or may be lost with a "
-                      "connection or a front end; its outcome is unknown");
-  }
+  if (client.has_lost_report || client.has_lost_writer || (!client.last_index && has_forgotten_clients_))
+    return make_lost_report_error();
   return client.last_index ? reports_.at(*client.last_index) : find_report(path);
 }
 

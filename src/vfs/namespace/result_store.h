@@ -16,6 +16,8 @@ struct StoredReport {
   ClientId client_id = 0;
 };
 
+tl::unexpected<Error> make_lost_report_error();
+
 class ResultStore final : public Subtree {
  public:
   // Of the clients whose latest report is gone. Beyond that, no client gets another's report as `last`.
@@ -34,7 +36,9 @@ class ResultStore final : public Subtree {
   // A standby may lack the last reports of its primary, which no write waits for. So after a takeover, a
   // client has a `last` only once it has written again.
   void begin_term(uint64_t term);
-  // For a write of which only a part has arrived.
+  // Returns the number of the client's own latest report, or 0.
+  uint64_t get_last_operation(ClientId client_id) const;
+  // For a write that has returned before its report exists.
   void record_lost_write(ClientId client_id);
   // The result stands for a writable file of a client that may exit before it has passed on an unknown
   // report. After a crash, the client has no `last` until it restores a file or writes again.

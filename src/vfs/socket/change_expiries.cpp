@@ -29,6 +29,10 @@ void ChangeExpiries::remove_change(CallId call) {
   if (const auto removed = changes_.extract(call)) update_expiry(*removed.mapped().shared_expiry);
 }
 
+bool ChangeExpiries::has_change(FileId file) const {
+  return std::ranges::any_of(changes_, [file](const auto& item) { return item.second.file == file; });
+}
+
 void ChangeExpiries::revoke_changes(FileId file) {
   std::erase_if(changes_, [file](const auto& item) {
     if (item.second.file == file) *item.second.shared_expiry = TimePoint::min();

@@ -17,6 +17,7 @@ class ChangeExpiries {
                                               TimePoint expiry, bool is_dependent);
   void renew_change(client_protocol::CallId call, TimePoint expiry);
   void remove_change(client_protocol::CallId call);
+  bool has_change(client_protocol::FileId file) const;
   // Expires the pending changes for good.
   void revoke_changes(client_protocol::FileId file);
   void revoke_all_changes();

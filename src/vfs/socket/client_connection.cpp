@@ -28,6 +28,8 @@ void set_write_tag(const OpenFile& file, const WriteTag& tag) {
     group->get_service().set_write_tag(group->get_handle(), tag);
 }
 
+bool is_last_report_path(std::string_view path) { return path == "results/last" || path == "/results/last"; }
+
 JobSurvey get_survey(const OpenFile& file, int flags) {
   const ScopedGroup* group =
       (flags & (kSurveyJobsFlag | kSurveyStatesFlag)) != 0 ? file.find_group() : nullptr;
@@ -74,12 +76,15 @@ void ClientConnection::check_client() {
 }
 
 void ClientConnection::release_resources() {
-  change_expiries_.revoke_all_changes();
   const std::map files = std::exchange(files_, {});
   read_only_file_count_ = 0;
   for (const auto& [id, entry] : files) {
-    if (entry.writer && stream_.has_unfinished_request())
+    if (entry.writer &&
+        (stream_.has_unfinished_request() || change_expiries_.has_change(id) || awaits_first_write(entry)))
       context_.file_system.get_results().record_lost_write((*entry.file)->get_client_id());
+  }
+  change_expiries_.revoke_all_changes();
+  for (const auto& [id, entry] : files) {
     if (entry.file) (*entry.file)->abandon_reads();
   }
   // Another client may have removed a group already.
@@ -114,6 +119,18 @@ void ClientConnection::set_file(FileEntry& entry, const OpenFilePointer& file, b
   entry.file = file;
   if (!is_mount_ && !entry.is_read_only && file->find_group() != nullptr)
     entry.writer = context_.file_system.get_results().add_writer(file->get_client_id(), is_restored);
+}
+
+bool ClientConnection::awaits_first_write(const FileEntry& entry) const {
+  return entry.unwritten_since != 0 &&
+         entry.unwritten_since >
+             context_.file_system.get_results().get_last_operation((*entry.file)->get_client_id());
+}
+
+bool ClientConnection::may_have_lost_write(ClientId client_id) const {
+  return std::ranges::any_of(files_, [&](const auto& item) {
+    return awaits_first_write(item.second) && (*item.second.file)->get_client_id() == client_id;
+  });
 }
 
 // The PID namespace of the front end gives a process session one ID in all containers of this host.
@@ -297,23 +314,31 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::Op
   if (const std::optional<protocol::MountCaller>& program = request.caller)
     caller = {program->lookup_duration, program->open_file_count, program->will_apply_open_flags};
   caller.client_id = identify_caller(request);
+  const auto hides_report = [&](const auto& item) {
+    return item.second != this && item.second->may_have_lost_write(caller.client_id);
+  };
+  if (is_last_report_path(request.path) && std::ranges::any_of(context_.latest_connections, hides_report))
+    return send_status(call, make_lost_report_error());
   caller.lookup_duration += call.get_wait_duration();
   add_file(request.new_file, request.path, flags);
   const auto reply = [this, call, flags, is_writable, id = request.new_file,
+                      is_remote = is_remote_ || request.is_remote,
                       client_key = client_key_ != 0 ? request.client_key : 0](const OpenFilePointer& file) {
     const auto found = files_.find(id);
     if (found == files_.end())
       return send_status(call, make_error(ECANCELED, "the client has closed the file"));
     set_file(found->second, file, /*is_restored=*/false);
+    const uint64_t last_operation = is_writable ? context_.file_system.allocate_operation_number() : 0;
+    if (is_remote && found->second.writer) found->second.unwritten_since = last_operation;
     if (const ScopedGroup* group = file->find_group())
       group->get_service().set_client_key(group->get_handle(), client_key);
     // For such a file, this has no effect on the nodes, and saves the mount a round trip.
     if (is_mount_ && (!is_writable || file->has_repeatable_writes()))
       file->apply_open_flags({flags}, [](const Status& /*status*/) {});
-    send_reply(call, protocol::OpenRequest::Reply{
-                         describe_file(*file, flags), file->get_client_id(), file->save_checkpoint(),
-                         is_writable ? render_unknown_report(*file) : "", get_survey(*file, flags),
-                         is_writable ? context_.file_system.allocate_operation_number() : 0});
+    send_reply(call, protocol::OpenRequest::Reply{describe_file(*file, flags), file->get_client_id(),
+                                                  file->save_checkpoint(),
+                                                  is_writable ? render_unknown_report(*file) : "",
+                                                  get_survey(*file, flags), last_operation});
   };
   extend_waiting_call(call, request.path);
   context_.file_system.open_file(request.path, flags, make_callback<OpenFilePointer>(call, reply), caller);
@@ -387,7 +412,8 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::Ev
 
 void ClientConnection::handle_request(const ClientCall& call, const protocol::ChangeRequest& request,
                                       const OpenFilePointer& file) {
-  const FileEntry& entry = files_.at(request.file);
+  FileEntry& entry = files_.at(request.file);
+  entry.unwritten_since = 0;
   if (request.kind == protocol::ChangeKind::kFinish && is_mount_) {
     file->abandon_reads();
     context_.file_system.finish_closed_file(entry.path, file);

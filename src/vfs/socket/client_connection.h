@@ -47,6 +47,8 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
     bool is_read_only = false;  // It then takes nothing of the memory that is kept for `ctl`.
     int flags = 0;
     std::shared_ptr<const void> writer;  // See ResultStore::add_writer.
+    // Until the first change of a `writer` on another host: an operation number that is as old as the open.
+    uint64_t unwritten_since = 0;
   };
 
   void release_resources();
@@ -56,6 +58,12 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   void check_client();
   FileEntry& add_file(client_protocol::FileId id, std::string_view path, int flags);
   void set_file(FileEntry& entry, const OpenFilePointer& file, bool is_restored);
+  // Whether the open of this remote client's file is the latest that its process session is known to have
+  // done.
+  bool awaits_first_write(const FileEntry& entry) const;
+  // Whether the first write of a file of `client_id` may be stuck on its way to this connection. A command
+  // that exits at its timeout never passes on that report.
+  bool may_have_lost_write(ClientId client_id) const;
   ClientId identify_caller(const client_protocol::OpenRequest& request) const;
   void remove_file(client_protocol::FileId id);
   // A call that waits for the last close of another file has its whole timeout after that.

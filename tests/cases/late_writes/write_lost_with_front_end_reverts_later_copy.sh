@@ -4,7 +4,6 @@
 # front end does not wait for that, and confirms a newer version through the other node, which the first then overwrites.
 # user: root
 # packages: fuse3
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 
@@ -27,4 +26,4 @@ wait "$writer_pid" || true
 echo 'version 2 is the latest one' | dd of=mnt/nodes/sim0/files/data/app.conf conv=notrunc
 kill -CONT "$node_pid"
 sleep 2
-check_known_issue expect_equal content 'version 2 is the latest one' "$(< shared/app.conf)"
+expect_equal content 'version 2 is the latest one' "$(< shared/app.conf)"

@@ -2,7 +2,6 @@
 # `results/last` is the latest write of the reader's process session, or an error. A `stop` has reached three nodes and
 # awaits a paused one when its client is killed, as by Ctrl-C or `timeout`. Until the write's deadline, `results/last`
 # is the `complete` report of the earlier `resume`.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 
@@ -21,4 +20,4 @@ wait_until is_rank_stopped
 ((!trigger)) || kill -KILL "$writer_pid"
 wait "$writer_pid" || true
 run_tgfs read results/last
-check_known_issue reject_output '^complete'
+reject_output '^complete'

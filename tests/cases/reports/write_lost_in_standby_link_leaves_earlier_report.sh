@@ -5,7 +5,6 @@
 # server is paused instead.
 # user: root
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/front_end_hosts.sh"
 trigger=1
@@ -33,4 +32,4 @@ wait "$writer_pid" || true
 connect_host standby
 wait_until has_counter standby standbys 1
 run_command ./on_standby tgfs read results/last
-check_known_issue reject_output '^complete'
+reject_output '^complete'

@@ -238,11 +238,15 @@ TEST_F(RemoteFileTest, WriteWaitsForTheHelloAndIsDatedByTheServersClock) {
   EXPECT_GT(requests_.back().header.start_time, server_time - 10min);
 }
 
-TEST_F(RemoteFileTest, LostWriteReturnsOnlyWhenAFrontEndHasRevokedIt) {
-  open_file("nodes/@all/files/data/file", {.has_repeatable_writes = false, .has_mount_writer = true});
+TEST_F(RemoteFileTest, LostWriteReturnsOnlyAtItsExpiry) {
+  open_file("nodes/@all:timeout=1s/files/data/file",
+            {.has_repeatable_writes = false, .has_mount_writer = true});
   start_write();
+  const TimePoint expiry = channel_.get_wakeup();
   crash_front_end();
-  EXPECT_EQ(write_code_, std::nullopt);
+  receive_requests();
+  wait_until([this] { return write_code_.has_value(); });
+  EXPECT_GE(Clock::now(), expiry);
   EXPECT_THAT(receive_requests(),
               ElementsAre(kIndexOf<HelloRequest>, kIndexOf<RestoreRequest>, kIndexOf<AbandonChangeRequest>));
   EXPECT_EQ(write_code_, EIO);
