@@ -4,7 +4,6 @@
 # other node is confirmed. The first node then renames its temporary file without a check of the write's expiry.
 # user: root
 # packages: bindfs
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 
@@ -31,4 +30,4 @@ run_tgfs cp -w sim0 app.conf data/
 expect_status 0
 expect_equal content 'version 2' "$(< storage/app.conf)"
 sleep 9
-check_known_issue expect_equal content 'version 2' "$(< storage/app.conf)"
+expect_equal content 'version 2' "$(< storage/app.conf)"
