@@ -1,5 +1,7 @@
 # A standby on another host
 
+[A later protocol](takeover-protocol.md) has replaced the replication, the witnesses and the handover below. The fencing and the clients still apply.
+
 The loss of the front end's host ended the session's groups, and nothing worked until a person ran `tgfs up`.
 
 ## Who replicates

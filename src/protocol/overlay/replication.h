@@ -19,7 +19,7 @@ using StateVersion = std::pair<uint64_t, uint64_t>;
 
 // Follows the changes that it covers. The receiver answers with a ReplicaStatus.
 struct Marker {
-  // Random for each session that gets a standby. The versions of two histories are unrelated. 0: no state.
+  // At first the ID of the roster. The versions of two histories are unrelated. 0: no state.
   uint64_t history_id = 0;
   StateVersion version;
   Configuration configuration;
@@ -71,8 +71,10 @@ struct Probe {
   std::string primary_address;
   // For this long, the primary has had no answer. One that receives nothing can go on sending.
   Duration answer_delay{};
+  uint64_t history_id = 0;
+  bool has_live_node = false;  // Without one, the session may have ended during a cut.
 
-  TGFS_FIELDS(epoch, primary_address, answer_delay)
+  TGFS_FIELDS(epoch, primary_address, answer_delay, history_id, has_live_node)
 };
 
 // A primary to a witness, which no longer needs its records.

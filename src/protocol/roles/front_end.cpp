@@ -52,10 +52,8 @@ class FrontEndMachine final : public FrontEnd {
         runs.size() == 1 && runs[0].count == 1 && names.contains(kStandbyName)) {
       // A daemon can have that name too.
       const NodeId id = roster.find_daemon(kStandbyName);
-      if (id == kNoNode || !roster.get_failed_daemons().contains(id)) {
-        if (Status status = replicator_.remove_standby(); status || id == kNoNode)
-          return on_done(std::move(status));
-      }
+      if (id == kNoNode || !roster.get_failed_daemons().contains(id))
+        return replicator_.remove_standby(std::move(on_done));
     }
     // A removal cannot be reverted, so the first commit refuses it while no quorum is reachable.
     replicator_.commit_changes([this, names, on_done = std::move(on_done)](const Status& status) {

@@ -21,7 +21,8 @@ VoterSet Replicator::choose_voters() const {
   if (standby_.acknowledged_counter > 0 && standby_.is_responsive())
     return {{self_, standby_.voter}, witnesses_.list_desired_witnesses()};
   const std::vector<Voter>& front_ends = marker_.configuration.current.front_ends;
-  if (front_ends.size() == 1 || absent_peer_.refusal_count * kProbeInterval >= kMaxPeerRefusal ||
+  if (front_ends.size() == 1 || get_peer_address().empty() ||
+      absent_peer_.refusal_count * kProbeInterval >= kMaxPeerRefusal ||
       absent_peer_.tick_count * kProbeInterval >= coordinator_.get_timing().orphan_timeout)
     return {{self_}};
   std::vector<Voter> witnesses = witnesses_.list_desired_witnesses();
@@ -53,7 +54,7 @@ void Replicator::update_configuration() {
       (configuration.current.witnesses.empty() ||
        configuration_tick_count_ * kProbeInterval >= kMaxReplacementWait)) {
     log_event("the standby at {} replaces a front end that has lost its state", standby_.voter.address);
-    return set_configuration({{.front_ends = {self_}}});
+    return force_own_configuration();
   }
   const VoterSet voters = choose_voters();
   if (!configuration.next && voters == configuration.current) {
@@ -80,17 +81,30 @@ void Replicator::set_configuration(Configuration configuration) {
   configuration_tick_count_ = 0;
 }
 
-Status Replicator::remove_standby() {
-  const std::string address = get_peer_address();
-  if (address.empty()) return make_error(ENOENT, "'{}' is not in the roster", kStandbyName);
-  if (standby_.is_responsive())
-    return make_error(EBUSY, "the standby at {} is up, so it cannot be removed", address);
+std::optional<Voter> Replicator::find_missing_front_end() const {
+  for (const Voter& voter : marker_.configuration.list_front_ends()) {
+    if (voter.id != self_.id && (voter.id != standby_.voter.id || !standby_.is_responsive())) return voter;
+  }
+  return std::nullopt;
+}
+
+// Invariant: witnesses that can be reached learn of the removal first, and so never elect the removed one.
+void Replicator::remove_standby(std::function<void(Status)> on_done) {
+  const std::string address = find_missing_front_end().value_or(Voter{0, get_peer_address()}).address;
+  if (address.empty()) return on_done(make_error(ENOENT, "'{}' is not in the roster", kStandbyName));
+  if (standby_.is_responsive() && !find_missing_front_end())
+    return on_done(make_error(EBUSY, "the standby at {} is up, so it cannot be removed", address));
   log_event("continues without the other front end at {}", address);
-  close_standby_link();
-  set_configuration({{.front_ends = {self_}}});
-  coordinator_.record_standby({});
-  finish_commits();
-  return {};
+  if (!standby_.is_responsive()) {
+    close_standby_link();
+    coordinator_.record_standby({});
+  }
+  const VoterSet& voters = marker_.configuration.current;
+  set_configuration({voters.witnesses.empty() ? VoterSet{{self_}} : voters, VoterSet{{self_}}});
+  commit_changes([this, on_done = std::move(on_done)](const Status& status) {
+    if (!status && !is_detached_) force_own_configuration();
+    on_done({});
+  });
 }
 
 }  // namespace tgfs

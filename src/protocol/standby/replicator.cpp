@@ -87,6 +87,13 @@ bool Replicator::check_other_front_end(const ContactReport& report) {
   return has_stepped_down();
 }
 
+bool Replicator::may_share_session(uint64_t history_id) const {
+  if (has_history()) return history_id == marker_.history_id;
+  const Roster& roster = coordinator_.get_roster();
+  return history_id == roster.get_session_id() || !roster.get_unknown_nodes().empty() ||
+         std::ranges::none_of(roster.get_entries(), &RosterEntry::has_joined);
+}
+
 void Replicator::handle_frame(LinkId link, std::string_view bytes) {
   const auto frame = decode_value<replication::Frame>(bytes);
   if (is_detached_) return;
@@ -97,7 +104,8 @@ void Replicator::handle_frame(LinkId link, std::string_view bytes) {
   } else if (const auto* status = std::get_if<replication::ReplicaStatus>(&*frame)) {
     handle_status(link, *status);
   } else if (const auto* probe = std::get_if<replication::Probe>(&*frame)) {
-    check_other_front_end({.epoch = probe->epoch, .front_end_address = probe->primary_address});
+    if (probe->has_live_node || may_share_session(probe->history_id))
+      check_other_front_end({.epoch = probe->epoch, .front_end_address = probe->primary_address});
   } else if (link != standby_.link) {
     return;  // A refused standby or a candidate closes its link itself.
   } else if (const auto* data = std::get_if<replication::ClientData>(&*frame)) {
@@ -108,7 +116,10 @@ void Replicator::handle_frame(LinkId link, std::string_view bytes) {
   } else if (std::holds_alternative<replication::Resignation>(*frame)) {
     const bool is_voter = std::ranges::count(marker_.configuration.current.front_ends, standby_.voter) > 0;
     close_standby_link();
-    if (is_voter) std::ignore = remove_standby();
+    if (is_voter) {
+      force_own_configuration();
+      coordinator_.record_standby({});
+    }
   }
 }
 
@@ -116,7 +127,8 @@ void Replicator::handle_status(LinkId link, const replication::ReplicaStatus& st
   const replication::ReplicaState& state = status.state;
   const bool is_witness = witnesses_.handle_status(link, status);
   if (link == absent_peer_.link) absent_peer_.refusal_count = 0;
-  if (state.promised_epoch > coordinator_.get_session().epoch &&
+  if ((is_witness || state.marker.history_id == marker_.history_id) &&
+      state.promised_epoch > coordinator_.get_session().epoch &&
       check_other_front_end({.epoch = state.promised_epoch, .front_end_address = state.promised_address}))
     return;
   if (link == standby_.link && state.marker.version.first == marker_.version.first &&
@@ -132,9 +144,12 @@ void Replicator::accept_standby(LinkId link, const replication::Subscription& su
   const auto& [address, state] = subscription;
   if (link == standby_.link) return;
   // Invariant: empty state never replaces a standby's, and neither does that of a lower epoch.
-  if (state.has_history() &&
-      check_other_front_end({.epoch = state.promised_epoch, .front_end_address = address}))
+  // One of another session takes over by itself if that still has daemons.
+  if (state.has_history() && (!has_history() || state.promised_epoch > coordinator_.get_session().epoch)) {
+    if (may_share_session(state.marker.history_id))
+      check_other_front_end({.epoch = state.promised_epoch, .front_end_address = address});
     return;
+  }
   if (standby_.is_responsive() && address != standby_.voter.address) {
     const Error refusal{EBUSY,
                         fmt::format("the front end already has a standby at {}", standby_.voter.address)};
@@ -144,8 +159,8 @@ void Replicator::accept_standby(LinkId link, const replication::Subscription& su
   log_event("the standby at {} has connected", address);
   standby_ = {.link = link, .voter = {state.id, address}};
   if (!has_history()) {
-    marker_.history_id = self_.id;
-    set_configuration({{.front_ends = {self_}}});
+    marker_.history_id = coordinator_.get_roster().get_session_id();
+    force_own_configuration();
   }
   coordinator_.record_standby(address);
   probe_witnesses();
@@ -282,7 +297,7 @@ void Replicator::expire_commit(uint64_t counter) {
       make_error(ETIMEDOUT,
                  "neither the other front end at {} nor a majority of the witnesses has stored the change; "
                  "if that front end is gone, run `tgfs remove {}`",
-                 get_peer_address(), kStandbyName));
+                 find_missing_front_end().value_or(standby_.voter).address, kStandbyName));
 }
 
 // It counts ticks, so that the primary's own pause closes no link.
@@ -308,13 +323,20 @@ void Replicator::run_tick() {
   finish_commits();
 }
 
+replication::Probe Replicator::make_probe() const {
+  return {.epoch = coordinator_.get_session().epoch,
+          .primary_address = self_.address,
+          .history_id = marker_.history_id,
+          .has_live_node = coordinator_.get_roster().count_daemons(Role::kNode, Health::kUp) > 0};
+}
+
 void Replicator::probe_witnesses() {
   const std::string peer_address = get_peer_address();
   std::set<std::string_view> excluded_hosts{get_host(self_.address)};
   // No partition separates two front ends on one host, whose node servers therefore have a vote.
   if (!peer_address.empty() && !excluded_hosts.insert(get_host(peer_address)).second) excluded_hosts.clear();
   witnesses_.choose_witnesses(excluded_hosts);
-  witnesses_.send_probes({coordinator_.get_session().epoch, self_.address});
+  witnesses_.send_probes(make_probe());
 }
 
 // A front end that returns there without its directory has no other way to learn of this one.
@@ -333,7 +355,7 @@ void Replicator::probe_absent_peer() {
     peer.link = environment_.open_link(address);
     peer.link_tick_count = 0;
   }
-  send_frame(environment_, peer.link, replication::Probe{coordinator_.get_session().epoch, self_.address});
+  send_frame(environment_, peer.link, make_probe());
 }
 
 }  // namespace tgfs

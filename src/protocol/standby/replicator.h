@@ -38,7 +38,7 @@ class Replicator final : public StateJournal {
   // Whether a standby has the state and the votes that it needs to take over.
   bool has_standby() const { return standby_.can_take_over && standby_.is_responsive(); }
   // The operator vouches that the other front end serves no client, and will not take over.
-  Status remove_standby();
+  void remove_standby(std::function<void(Status)> on_done);
   void handle_link_closed(LinkId link, const Error& error);
 
   const Tables& get_tables() const override { return replica_->get_journal().get_tables(); }
@@ -78,6 +78,9 @@ class Replicator final : public StateJournal {
   std::string get_peer_address() const;
   // Returns whether the front end has stepped down.
   bool check_other_front_end(const ContactReport& report);
+  // Whether a front end or standby of `history_id` can have this one's session. A later session can have the
+  // key and the address of one whose standby has missed its end.
+  bool may_share_session(uint64_t history_id) const;
   void handle_frame(LinkId link, std::string_view bytes);
   void handle_status(LinkId link, const replication::ReplicaStatus& status);
   void accept_standby(LinkId link, const replication::Subscription& subscription);
@@ -85,6 +88,7 @@ class Replicator final : public StateJournal {
   void mirror_roster(const RosterUpdate& update, bool has_admissions, std::function<void(Status)> on_done);
 
   void run_tick();
+  replication::Probe make_probe() const;
   void probe_witnesses();
   void probe_absent_peer();
   void send_change(const JournalChange& change);
@@ -97,6 +101,10 @@ class Replicator final : public StateJournal {
   VoterSet choose_voters() const;
   void update_configuration();
   void set_configuration(Configuration configuration);
+  // Makes this front end the only voter, without a quorum.
+  void force_own_configuration() { set_configuration({{.front_ends = {self_}}}); }
+  // Returns the other front end of the current set, unless that is the responsive standby.
+  std::optional<Voter> find_missing_front_end() const;
   // Whether the standby's start proves that the other front end of the configuration has lost its state.
   bool is_peer_replaced() const;
   void save_marker();

@@ -193,8 +193,9 @@ void Standby::advance_time() {
   }
   update_link();
   const replication::ReplicaStatus* const peer = election_.find_status(daemon_.join_address);
-  const bool is_peer_empty = peer != nullptr && !peer->state.has_history();
-  empty_peer_duration_ = is_peer_empty ? empty_peer_duration_ + kTickInterval : Duration();
+  const std::vector<Voter>& front_ends = replica_.get_state().marker.configuration.current.front_ends;
+  const bool is_peer_new = peer != nullptr && std::ranges::count(front_ends, peer->state.id, &Voter::id) == 0;
+  new_peer_duration_ = is_peer_new ? new_peer_duration_ + kTickInterval : Duration();
   update_phase();
   if (!has_exited_ && phase_ != TakeoverPhase::kFollowing)
     election_.send_queries(daemon_.join_address, daemon_addresses_);
@@ -225,7 +226,7 @@ TakeoverEvidence Standby::collect_evidence() const {
   const bool needs_no_vote = !state.has_history() || state.marker.configuration.is_quorum({state.id});
   const bool is_peer_gone =
       state.has_history()
-          ? empty_peer_duration_ >= (election_.has_silent_voter() ? kSilentVoterWait : kEndedVoterWait)
+          ? new_peer_duration_ >= (election_.has_silent_voter() ? kSilentVoterWait : kEndedVoterWait)
           : restart_epoch != 0 && (peer != nullptr || refusal_duration_ >= kMaxRefusalDuration);
   const bool must_yield =
       peer != nullptr

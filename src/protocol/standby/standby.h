@@ -73,8 +73,8 @@ class Standby final : public StateMachine {
   Duration primary_silence_{};  // On any link.
   Duration host_silence_{};
   Duration refusal_duration_{};
-  Duration empty_peer_duration_{};  // The other front end has answered as a standby without a history.
-  Duration orphaned_duration_{};    // Without a message of the primary, or a witness that has contact.
+  Duration new_peer_duration_{};  // The other front end has answered as a standby that is no voter.
+  Duration orphaned_duration_{};  // Without a message of the primary, or a witness that has contact.
 };
 
 }  // namespace tgfs

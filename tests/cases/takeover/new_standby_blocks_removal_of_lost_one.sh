@@ -4,7 +4,6 @@
 # error advises `tgfs remove standby`, which fails with EBUSY because of the new one. With trigger=0 the removal is first.
 # user: root
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/front_end_hosts.sh"
 trigger=1
@@ -22,4 +21,4 @@ create_host spare 4
 ./on_spare "${front_end[@]}" --listen 10.0.0.4:7000 --standby-of 10.0.0.1:7000
 poll_until 5 has_counter primary standbys 1 || run_command ./on_primary tgfs remove standby
 run_command ./on_primary tgfs mkdir groups/target
-check_known_issue expect_status 0
+expect_status 0

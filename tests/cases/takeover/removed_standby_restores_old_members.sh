@@ -4,7 +4,6 @@
 # the primary's, and they elect it with its old journal. A group that was re-created has its old members again.
 # user: root
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/front_end_hosts.sh"
 trigger=1
@@ -28,4 +27,4 @@ poll_until 10 has_counter standby takeovers 1 || true
 connect_host primary
 wait_until has_counter primary standbys 1
 run_command ./on_primary tgfs read groups/target/members
-check_known_issue expect_equal members 0 "$output"
+expect_equal members 0 "$output"

@@ -4,7 +4,6 @@
 # for it, because it has had no standby itself. The group and the open files are lost.
 # user: root
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/front_end_hosts.sh"
 trigger=1
@@ -28,4 +27,4 @@ sleep 8
 poll_until 20 has_counter primary nodes_up 4 || true
 grep -h 'takes over' standby/logs/* || true
 run_command ./on_primary tgfs read groups/target/@all:filter=count/status
-check_known_issue expect_output '^complete: 4 of 4'
+expect_output '^complete: 4 of 4'

@@ -229,8 +229,11 @@ void TakeoverRun::run_round() {
   // A directory that lacks the other front end's address depends on an answer from the network. Of two hosts,
   // the survivor of a takeover is the only copy.
   const bool allows_other_faults = directory != DirectoryState::kEmpty;
-  const int reboot_step =
-      cluster.get_options().machine_count == 2 ? 0 : static_cast<int>(scheduler.draw_below(2 * step_count));
+  const Incumbent* const first_primary = pair.find_protected_primary();
+  const bool has_witness =
+      first_primary != nullptr && !load_replica_state(first_primary->front_end->get_replicator())
+                                       .marker.configuration.current.witnesses.empty();
+  const int reboot_step = !has_witness ? 0 : static_cast<int>(scheduler.draw_below(2 * step_count));
   for (int step = 0; step < step_count && !scheduler.get_violation(); ++step) {
     if (step == reboot_step) {
       reboot_side(scheduler.draw_below(2), directory);
