@@ -1,0 +1,31 @@
+#!/bin/bash
+# The main thread of a program that is compiled with `-g -O0` sleeps in `read`, beside a second thread. gdb's backtrace
+# of `core` has each caller, and the argument that the sleeping function keeps on its stack.
+# With trigger=0 the process has one thread, so the read may interrupt it for its registers.
+# packages: gdb
+# expected_failure: strict
+. "$CASE_COMMON"
+trigger=1
+compile_c program -g -O0 -DHAS_THREAD=$trigger << 'EOF'
+#include <pthread.h>
+#include <unistd.h>
+int descriptors[2];
+int read_record(int size) {
+  char record[100];
+  return read(descriptors[0], record, size) + record[0];
+}
+void* wait_for_signal(void* argument) { for (;;) pause(); }
+int main(int argument_count) {
+  pthread_t thread;
+  pipe(descriptors);
+  if (HAS_THREAD) pthread_create(&thread, 0, wait_for_signal, 0);
+  return read_record(argument_count * 100) + 1;
+}
+EOF
+start_session
+start_rank 0 1 ./program
+wait_until_idle
+tgfs read jobs/job/0/core > core
+run_command gdb -batch -ex backtrace program core
+check_known_issue expect_output '^#.* main \('
+expect_output '^#.* read_record \(size=100\)'
