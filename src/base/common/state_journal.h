@@ -11,6 +11,7 @@
 #include <string_view>
 
 #include "base/common/codec.h"
+#include "base/common/time.h"
 
 namespace tgfs {
 
@@ -27,6 +28,9 @@ enum class JournalTable : uint8_t {
 
 // A client is told of a change to these only after `commit_changes`.
 inline constexpr std::array kCommittedTables{JournalTable::kNamedGroups, JournalTable::kCredentials};
+
+// Below the default timeout of a call, so that its client gets the cause.
+inline constexpr Duration kCommitTimeout = std::chrono::seconds(3);
 
 struct JournalChange {
   JournalTable table = JournalTable::kLineage;
@@ -55,7 +59,13 @@ class StateJournal {
   // Runs `on_done` once every possible successor, also on another host, has the changes so far. That can be
   // before the call returns. After ETIMEDOUT a successor may have them or not, and the caller reverts its
   // own. The callbacks keep the order of the calls.
-  virtual void commit_changes(std::function<void(Status)> on_done) { on_done({}); }
+  void commit_changes(std::function<void(Status)> on_done) {
+    commit_changes_within(kCommitTimeout, std::move(on_done));
+  }
+  // The same, with at most `timeout`, whose expiry can precede the callbacks of earlier calls.
+  virtual void commit_changes_within(Duration /*timeout*/, std::function<void(Status)> on_done) {
+    on_done({});
+  }
 
   Records load_records(JournalTable table) const {
     return get_tables().contains(table) ? get_tables().at(table) : Records();

@@ -13,8 +13,9 @@ using namespace std::chrono_literals;
 using replication::kProbeInterval;
 using replication::send_frame;
 
-// Below the default timeout of a call, so that its client gets the cause.
-constexpr Duration kCommitTimeout = 3s;
+// Once no quorum has answered for kCommitTimeout. The kernel blocks a directory of the mount during its
+// change.
+constexpr Duration kUnreachableCommitTimeout = 250ms;
 constexpr Duration kMaxStandbySilence = 2s;
 constexpr Duration kConnectTimeout = 500ms;
 // A standby that lags again and again would otherwise cost snapshots each time.
@@ -255,13 +256,15 @@ void Replicator::save_marker() {
   replica_->save_marker(own_marker);
 }
 
-void Replicator::commit_changes(std::function<void(Status)> on_done) {
+void Replicator::commit_changes_within(Duration timeout, std::function<void(Status)> on_done) {
   if (is_detached_) return;  // The client gets its answer from the successor.
   if (!has_history()) return on_done({});
+  const bool is_unreachable = uncommitted_tick_count_ * kProbeInterval >= kCommitTimeout;
+  timeout = std::min(timeout, is_unreachable ? kUnreachableCommitTimeout : kCommitTimeout);
   send_marker();
   const uint64_t counter = marker_.version.second;
   commits_.push_back({counter, std::move(on_done),
-                      coordinator_.start_timer(environment_.get_time() + kCommitTimeout,
+                      coordinator_.start_timer(environment_.get_time() + timeout,
                                                [this, counter] { expire_commit(counter); })});
   finish_commits();
 }
@@ -307,6 +310,7 @@ void Replicator::run_tick() {
   if (has_history() || has_fixed_port_) probe_witnesses();
   if (!has_history()) return witnesses_.dismiss_witnesses({});
   ++configuration_tick_count_;
+  uncommitted_tick_count_ = is_committed(tick_counter_) ? 0 : uncommitted_tick_count_ + 1;
   if (standby_.link != kNoLink && ++standby_.silent_tick_count * kProbeInterval >= replication::kLinkTimeout)
     close_standby_link();
   probe_absent_peer();

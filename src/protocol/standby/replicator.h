@@ -46,7 +46,7 @@ class Replicator final : public StateJournal {
   void erase_record(JournalTable table, const std::string& key) override;
   // Keeps the replica and the roster. Precedes the first event, so no other replica has the records.
   void replace_records(Tables tables) override;
-  void commit_changes(std::function<void(Status)> on_done) override;
+  void commit_changes_within(Duration timeout, std::function<void(Status)> on_done) override;
 
  private:
   struct StandbyLink {
@@ -124,6 +124,7 @@ class Replicator final : public StateJournal {
   std::deque<PendingCommit> commits_;
   uint64_t configuration_counter_ = 1;  // Of the first marker with the present configuration.
   int configuration_tick_count_ = 0;    // Since then.
+  int uncommitted_tick_count_ = 0;      // In succession.
   uint64_t tick_counter_ = 0;           // Of the marker at the previous tick.
   TimePoint min_release_time_;          // Of the witnesses' records.
   bool has_proposed_next_set_ = false;  // As opposed to an earlier primary.

@@ -28,23 +28,24 @@ void NamedGroup::update_record() {
                      encode_value(GroupRecord{owner_pid_, line_, checkpoint, identity_}));
 }
 
-void NamedGroup::commit_record(Callback<void> on_done) {
+void NamedGroup::commit_record(Duration timeout, Callback<void> on_done) {
   update_record();
-  owner_pid_ != 0 ? on_done({}) : context_.lock()->journal->commit_changes(std::move(on_done));
+  owner_pid_ != 0 ? on_done({})
+                  : context_.lock()->journal->commit_changes_within(timeout, std::move(on_done));
 }
 
 void NamedGroup::commit_presence(bool is_present, Callback<void> on_done) {
   if (const auto context = context_.lock(); identity_.empty())
     identity_ = fmt::format("{}.{}", context->lineage_id, context->service.allocate_operation_number());
   is_present_ = is_present;
-  commit_record(
-      [this, self = shared_from_this(), is_present, on_done = std::move(on_done)](const Status& status) {
-        if (!status) {
-          is_present_ = !is_present;
-          update_record();
-        }
-        on_done(status);
-      });
+  commit_record(kCommitTimeout, [this, self = shared_from_this(), is_present,
+                                 on_done = std::move(on_done)](const Status& status) {
+    if (!status) {
+      is_present_ = !is_present;
+      update_record();
+    }
+    on_done(status);
+  });
 }
 
 Status NamedGroup::restore_record(std::string_view record) {
@@ -75,6 +76,7 @@ void NamedGroup::select_members(std::string_view line, Callback<void> on_done) {
   context_.lock()->service.open_group(
       *selection, OpenMode::kDirectory,
       [this, self = shared_from_this(), line = std::string(line), selection, memory,
+       deadline = std::chrono::steady_clock::now() + selection->options.timeout,
        on_done = std::move(on_done)](const Result<GroupHandle>& handle) {
         is_selecting_ = handle.has_value();
         if (!handle) return on_done(forward_error(handle));
@@ -85,7 +87,8 @@ void NamedGroup::select_members(std::string_view line, Callback<void> on_done) {
         // Another group may have the name of a removed one.
         if (!is_present_)
           return finish_selection(on_done, make_error(ENOENT, "the group '{}' was removed", name_));
-        commit_record(std::bind_front(&NamedGroup::finish_selection, self, on_done));
+        commit_record(deadline - std::chrono::steady_clock::now(),
+                      std::bind_front(&NamedGroup::finish_selection, self, on_done));
       });
 }
 

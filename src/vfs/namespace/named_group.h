@@ -42,7 +42,7 @@ class NamedGroup : public std::enable_shared_from_this<NamedGroup> {
   void update_record();
   void finish_selection(const Callback<void>& on_done, const Status& status);
   // A temporary group does not wait.
-  void commit_record(Callback<void> on_done);
+  void commit_record(Duration timeout, Callback<void> on_done);
 
   std::weak_ptr<FileContext> context_;
   SharedReservation memory_;
