@@ -138,7 +138,7 @@ Status FileWriter::apply_in_place(const WriteRequest& request) {
     status = replacement_ ? Status() : commit_writes(request);
     state_->commit_earlier_appends();
     // For one file, the other replacement has done the truncation, as in `> FILE 2> FILE`.
-    if (replacement_ && replacement_->is_superseded() && replacement_->get_size() == 0 &&
+    if (replacement_ && replacement_->is_superseded() && !replacement_->has_own_write() &&
         !request.may_stage && has_data(request.mode)) {
       replacement_.reset();
       return apply_in_place(request);

@@ -48,6 +48,7 @@ Status StagedReplacement::set_size(const WriteRequest& request, uint64_t size) {
 // write.
 Status StagedReplacement::begin_write(const WriteRequest& request) {
   write_time_ = get_order_time(request);
+  has_own_write_ = true;
   is_superseded_ = false;
   return status_.and_then([this] { return check_base(); }).and_then([this](bool has_base) {
     return has_base ? Status() : set_base();

@@ -1,5 +1,5 @@
 // The new content of one O_TRUNC descriptor of the mount. Every call may block, except the destructor and
-// the two getters, and needs the lock of the file's InodeState.
+// the getters, and needs the lock of the file's InodeState.
 #pragma once
 
 #include "base/common/digest.h"
@@ -17,6 +17,7 @@ class StagedReplacement {
       : target_(std::move(target)), content_(std::move(directory)) {}
 
   uint64_t get_size() const { return content_.get_size(); }
+  bool has_own_write() const { return has_own_write_; }
   bool is_superseded() const { return is_superseded_; }
 
   // The calls of its own descriptor. After an error, the replacement must be discarded.
@@ -60,6 +61,7 @@ class StagedReplacement {
   StagedBytes content_;
   Base base_;
   TimePoint write_time_;
+  bool has_own_write_ = false;
   std::atomic<bool> is_superseded_ = false;
   // From prepare_commit on: the sizes of the content and of the base without the bytes that others appended.
   std::optional<std::pair<uint64_t, uint64_t>> prepared_sizes_;

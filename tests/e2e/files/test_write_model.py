@@ -341,6 +341,7 @@ class Replacement:
     job_bytes: bytes = b""
     write_index: int = 0
     is_superseded: bool = False
+    has_old_content: bool = False  # Without it, another node takes a rewrite for an append.
 
 
 @dataclasses.dataclass(eq=False)
@@ -445,15 +446,23 @@ class InterleavedRun:
         if len(self.writers) >= 4:
             return
         files = [(node, os.open(self.get_local_path(1, export, node, name), os.O_RDWR)) for node in nodes]
+        is_foreign = len(nodes) == 1 and export == "shared" and flag == os.O_TRUNC
+        if is_foreign and not all(entry.has_old_content for entry in self.list_replacements(files[0][1])):
+            os.close(files[0][1])
+            return
         print(f"  {export}/{name} on {nodes}, flag={flag:#o}")
         descriptor = os.open(self.get_mount_path(export, nodes, name), os.O_WRONLY | flag)
         os.fstat(descriptor)  # Makes the close synchronous.
-        is_foreign = len(nodes) == 1 and export == "shared" and flag == os.O_TRUNC
         self.write_index += 1
-        numbers = {get_inode_number(file) for _, file in files if flag == os.O_TRUNC}
-        replacements = {number: Replacement(write_index=self.write_index) for number in numbers}
+        replacements = {
+            get_inode_number(file): Replacement(
+                write_index=self.write_index, has_old_content=os.fstat(file).st_size > 0
+            )
+            for _, file in files
+            if flag == os.O_TRUNC
+        }
         writer = Writer(descriptor, flag, len(nodes) > 1, files, replacements)
-        others = [other for other in self.writers if numbers & other.replacements.keys()]
+        others = [other for other in self.writers if replacements.keys() & other.replacements.keys()]
         self.writers.append(writer)
         if is_foreign:
             # The other nodes see only that the file has been rewritten.
@@ -481,6 +490,7 @@ class InterleavedRun:
             os.pwrite(file, replacement.content + replacement.job_bytes, 0)
             for other in self.list_replacements(file):
                 other.is_superseded = other.write_index < replacement.write_index
+                other.has_old_content = bool(replacement.content)
                 other.job_bytes = min(other.job_bytes, replacement.job_bytes, key=len)
 
     def write_data(self, writer, data):
@@ -521,7 +531,7 @@ class InterleavedRun:
         ]
         if writer.flag == os.O_APPEND or not writer.replacements:
             if writer.flag != os.O_APPEND and any(
-                entry.job_bytes or entry.is_superseded
+                entry.job_bytes or entry.is_superseded or other.must_close
                 for other in others
                 for entry in other.replacements.values()
             ):
@@ -530,6 +540,8 @@ class InterleavedRun:
                 for other in others:
                     other.must_close = True
         has_empty_file = any(os.fstat(file).st_size == 0 for _, file in writer.files)
+        if has_empty_file and writer.lost_nodes:
+            return  # A member could keep the append staged until it loses the descriptor.
         self.write_data(writer, self.generate_data())
         if has_empty_file and writer.flag == os.O_APPEND:
             self.commit_writer(writer, os.fsync)  # The append repeats a file that another member has written.
