@@ -139,7 +139,7 @@ void ChildDaemon::send_clock_query(LinkId link) {
 }
 
 void ChildDaemon::handle_clock_reply(LinkId link, const ClockReply& reply) {
-  for (ParentClock::HeldRequest& held : parent_clocks_[link].handle_reply(reply)) {
+  for (ParentClock::HeldRequest& held : parent_clocks_[link].handle_reply(reply, environment_.get_time())) {
     held.request.operation = held.operation;
     Operation operation = decode_value<Operation>(held.operation).value();
     if (parent_clocks_.contains(link) && session_.is_pending(operation.session.epoch, operation.number))

@@ -133,7 +133,8 @@ bool Channel::date_request(Output& output) {
   if (found == calls_.end()) return true;
   const Call& call = found->second;
   const std::optional<TimePoint> server_time =
-      has_hello_reply_ ? server_clock_.convert_start_time(call.start_time, call.options.timeout)
+      has_hello_reply_ ? server_clock_.convert_start_time(call.start_time, call.options.timeout,
+                                                          call.options.needs_server_time)
                        : std::nullopt;
   if (!server_time && call.options.needs_server_time) return false;
   const RequestHeader header{.body_size = output.frame->size() - sizeof header,

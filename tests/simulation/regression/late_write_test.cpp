@@ -203,6 +203,16 @@ TEST(WriteExpiryTest, RenewalLetsASlowMemberUseALongTimeout) {
   EXPECT_EQ(scenario.wait_for_first_write(), TimedClient::Outcome::kComplete);
 }
 
+TEST(WriteExpiryTest, DistantNodeGetsAWriteInOneRoundTrip) {
+  Scenario scenario;
+  // The round trip between the relay and its node is then 80 ms.
+  Cluster& cluster = scenario.get_cluster();
+  cluster.get_network().add_latency(scenario.get_node_host(), 80ms);
+  const GroupHandle handle = scenario.open_group("jobs/sim/@all", "ctl", 200ms);
+  scenario.start_first_write(handle, fmt::format("mark {}", kFirstWrite), 1, 0, 200ms);
+  EXPECT_EQ(scenario.wait_for_first_write(), TimedClient::Outcome::kComplete);
+}
+
 TEST(WriteExpiryTest, OldSampleOfAParentsClockFailsNoWrite) {
   Scenario scenario;
   const GroupHandle handle = scenario.open_group("jobs/sim/@all", "ctl", 100ms);

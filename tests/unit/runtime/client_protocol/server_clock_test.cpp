@@ -45,6 +45,11 @@ TEST_F(ServerClockTest, ResponseThatAnIdleClientReadsLateNeedsARoundTrip) {
   EXPECT_EQ(find_error(1min), std::nullopt);
 }
 
+TEST_F(ServerClockTest, WriteOverADistantLinkNeedsNoRoundTrip) {
+  clock_.record_response(kClientTime, kServerTime + 40ms, kClientTime + 80ms);
+  EXPECT_TRUE(clock_.convert_start_time(kClientTime + 1s, 200ms, /*must_wait=*/true));
+}
+
 TEST_F(ServerClockTest, NextResponseCorrectsAStepInEitherDirection) {
   add_round_trip(0s);
   for (const auto& [age, step] : {std::pair(10s, 6s), std::pair(20s, -6s)}) {
