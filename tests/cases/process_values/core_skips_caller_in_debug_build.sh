@@ -1,5 +1,5 @@
 #!/bin/bash
-# The main thread of a program that is compiled with `-g -O0` sleeps in `read`, beside a second thread. gdb's backtrace
+# A function with a variable-length array, compiled with `-g -O0`, sleeps in `read` beside a second thread. gdb's backtrace
 # of `core` has each caller, and the argument that the sleeping function keeps on its stack.
 # With trigger=0 the process has one thread, so the read may interrupt it for its registers.
 # packages: gdb
@@ -11,7 +11,7 @@ compile_c program -g -O0 -DHAS_THREAD=$trigger << 'EOF'
 #include <unistd.h>
 int descriptors[2];
 int read_record(int size) {
-  char record[100];
+  char record[size];
   return read(descriptors[0], record, size) + record[0];
 }
 void* wait_for_signal(void* argument) { for (;;) pause(); }
