@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/common/codec.h"
+#include "protocol/front_end/group_service.h"
 
 namespace tgfs {
 namespace {
@@ -13,8 +14,6 @@ namespace {
 // Bounds the memory of a client that does not read, and the delay of the other frames on the link.
 constexpr uint64_t kWindowBytes = 1 << 20;
 constexpr size_t kChunkBytes = 64 << 10;
-// As long as a gateway waits for its tunnel.
-constexpr Duration kSuspensionDuration = std::chrono::minutes(10);
 
 enum class FrameKind : uint8_t { kOpen, kData, kAcknowledgment, kClose };
 
@@ -63,7 +62,7 @@ void ClientTunnel::suspend_streams() {
   for (auto& [id, stream] : streams_) {
     stream.watch.reset();
     if (!stream.has_peer_closed)
-      suspended_sockets_.emplace(Clock::now() + kSuspensionDuration, std::move(stream.socket));
+      suspended_sockets_.emplace(Clock::now() + kInheritanceDuration, std::move(stream.socket));
   }
   close_streams();
   close_expired_sockets();

@@ -26,7 +26,7 @@ class ClientTunnel {
   void flush_streams();
   // The link has ended. Each client connects again, and restores its files.
   void close_streams() { streams_.clear(); }
-  // The same for the primary's side, whose connections keep the files for a while.
+  // The same for the primary's side, whose connections keep the files for kInheritanceDuration.
   void suspend_streams();
 
  private:

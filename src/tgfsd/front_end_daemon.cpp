@@ -23,11 +23,20 @@ constexpr Duration kRecordRemovalTimeout = std::chrono::seconds(1);
 constexpr Duration kFirstResponseTimeout = std::chrono::milliseconds(500);
 constexpr Duration kFirstResponsePollInterval = std::chrono::milliseconds(2);
 
-// Invariant: a front end whose journal has the roster needs no write to a disk.
+// Returns an epoch above that of each earlier front end with this session directory.
+Result<uint64_t> allocate_local_epoch(const SessionDirectory& session, const Supervision* supervision) {
+  if (supervision == nullptr) return session.increment_epoch();
+  std::atomic<uint64_t>& last_epoch = supervision->activity.local_epoch;
+  Result<uint64_t> epoch = session.increment_epoch(last_epoch);
+  if (!epoch && last_epoch == 0) return epoch;
+  return last_epoch = epoch.value_or(last_epoch + 1);
+}
+
+// Invariant: a successor, and a front end whose journal has the roster, need no write to a disk.
 Result<FrontEndConfig> load_front_end_config(const DaemonOptions& options, const DaemonSettings& settings,
-                                             const StateJournal& journal) {
+                                             const StateJournal& journal, const Supervision* supervision) {
   Result<std::string> roster = load_journal_roster(journal);
-  const Result<uint64_t> epoch = settings.session->increment_epoch();
+  const Result<uint64_t> epoch = allocate_local_epoch(*settings.session, supervision);
   if (roster->empty())
     roster = epoch.and_then([&](uint64_t) { return settings.session->load_state(SavedState::kRoster); });
   if (!roster) return forward_error(roster);
@@ -224,7 +233,7 @@ Status run_front_end(const DaemonOptions& options, Startup& startup, const Super
                                                     ? std::make_shared<SharedJournal>(supervision->journal)
                                                     : std::make_shared<MemoryJournal>();
   const bool is_successor = supervision != nullptr && !supervision->restart_cause.empty();
-  auto config = load_front_end_config(options, settings, *journal);
+  auto config = load_front_end_config(options, settings, *journal, supervision);
   if (!config) return forward_error(config);
   // Only `tgfs up` knows the hosts whose daemons and stopped processes a lost roster had.
   if (is_successor && !supervision->is_takeover && !is_roster_complete(config->saved_roster))

@@ -17,6 +17,7 @@ enum class FrontEndPhase : uint8_t { kStarting, kServing, kExiting, kSteppingDow
 struct FrontEndActivity {
   std::atomic<FrontEndPhase> phase;
   std::atomic<uint64_t> heartbeat_count;
+  std::atomic<uint64_t> local_epoch;    // As SavedState::kEpoch, which a full disk keeps from growing.
   std::atomic<bool> has_session_ended;  // By `tgfs down` on either host, or by a directory's deletion.
   std::array<char, 256> successor;      // With kSteppingDown, it starts with an encoded ContactReport.
 };

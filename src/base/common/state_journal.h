@@ -22,12 +22,15 @@ enum class JournalTable : uint8_t {
   kNamedGroups,
   kReports,
   kCredentials,
+  kNameTables,  // Of named groups, by digest.
+  kClients,
   kRoster,   // Only in a session that has had a standby.
   kReplica,  // Describes this copy of the other tables.
 };
 
 // A client is told of a change to these only after `commit_changes`.
-inline constexpr std::array kCommittedTables{JournalTable::kNamedGroups, JournalTable::kCredentials};
+inline constexpr std::array kCommittedTables{JournalTable::kNamedGroups, JournalTable::kNameTables,
+                                             JournalTable::kCredentials};
 
 // Below the default timeout of a call, so that its client gets the cause.
 inline constexpr Duration kCommitTimeout = std::chrono::seconds(3);

@@ -2,11 +2,15 @@
 // client keeps a checkpoint of all that the front end knows about them.
 #include <set>
 
+#include "protocol/front_end/checkpoint_format.h"
 #include "protocol/front_end/group_manager.h"
 #include "protocol/front_end/report.h"
 
 namespace tgfs {
 namespace {
+
+// In JournalTable::kLineage. No operation or saved handle of the lineage has a higher number.
+constexpr const char* kNumberBoundKey = "number_bound";
 
 struct LineageRecord {
   uint32_t lineage_id = 0;
@@ -49,12 +53,17 @@ struct GroupCheckpoint {
   HandleRecord record;  // For a successor whose journal lacks it.
   std::string path;
   bool is_control = false;
+  std::string_view membership;  // A SavedMembership.
+
+  TGFS_FIELDS(lineage_id, handle, record, path, is_control, membership)
+};
+
+struct SavedMembership {
   MemberCounts member_counts;
-  std::vector<NameRun> names;
   std::vector<SavedShare> shares;
   Membership membership;  // Without its table and shares.
 
-  TGFS_FIELDS(lineage_id, handle, record, path, is_control, member_counts, names, shares, membership)
+  TGFS_FIELDS(member_counts, shares, membership)
 };
 
 MemberCounts count_members(const std::vector<uint32_t>& offsets) {
@@ -67,16 +76,16 @@ MemberCounts count_members(const std::vector<uint32_t>& offsets) {
   return counts;
 }
 
-Result<Membership> build_membership(GroupCheckpoint checkpoint, size_t daemon_count) {
+Result<Membership> build_membership(SavedMembership saved, NameTable names, size_t daemon_count) {
   static std::set<std::string> units;  // Share::unit does not own its text.
-  Membership& membership = checkpoint.membership;
+  Membership& membership = saved.membership;
   std::vector<uint32_t>& offsets = membership.table.offsets;
-  for (const auto& [member_count, node_count] : checkpoint.member_counts) {
+  for (const auto& [member_count, node_count] : saved.member_counts) {
     for (uint32_t index = 0; index < node_count && offsets.size() <= daemon_count; ++index)
       offsets.push_back(offsets.back() + member_count);
   }
-  membership.table.names = NameTable(std::move(checkpoint.names));
-  for (const SavedShare& share : checkpoint.shares)
+  membership.table.names = std::move(names);
+  for (const SavedShare& share : saved.shares)
     membership.shares.push_back({share.reached_count, share.missing_count, *units.insert(share.unit).first});
   if (membership.table.names.size() != offsets.back() ||
       !RangeSet::from_range(0, offsets.size() - 1).includes(membership.nodes))
@@ -94,11 +103,16 @@ uint32_t GroupManager::resume_lineage(std::shared_ptr<StateJournal> journal) {
   if (record && record->roster_id == roster.get_session_id() &&
       record->daemon_count <= roster.get_entries().size() &&
       record->order_checksum == compute_order_checksum(roster.get_entries().first(record->daemon_count))) {
-    next_handle_ = coordinator_.continue_lineage(record->lineage_id);
+    next_handle_ = coordinator_.continue_lineage(
+        record->lineage_id,
+        decode_value<uint64_t>(journal_->load_records(JournalTable::kLineage)[kNumberBoundKey]).value_or(0));
     inherit_handles();
   } else {
     journal_->clear_records();
   }
+  coordinator_.set_number_bound_handler([this](uint64_t bound) {
+    journal_->put_record(JournalTable::kLineage, kNumberBoundKey, encode_value(bound));
+  });
   queues_.attach_journal(journal_, next_handle_);
   record_lineage();
   return coordinator_.get_session().lineage_id;
@@ -148,6 +162,7 @@ void GroupManager::record_lineage() {
 
 std::string GroupManager::save_group(GroupHandle handle) {
   record_lineage();
+  coordinator_.raise_number_bound(next_handle_);
   const OpenHandle& group = handles_.at(handle);
   const Membership& membership = *group.membership;
   const NameTable& names = membership.table.names;
@@ -156,17 +171,18 @@ std::string GroupManager::save_group(GroupHandle handle) {
     shares.push_back({share.reached_count, share.missing_count, std::string(share.unit)});
   const HandleRecord record{group.queue, group.files, group.client_key};
   journal_->put_record(JournalTable::kHandles, encode_value(handle), encode_value(record));
-  std::string checkpoint;  // As GroupCheckpoint, without a copy of the membership.
-  ByteWriter(checkpoint)
-      .write(coordinator_.get_session().lineage_id, handle, record, format_components(group.path),
-             group.is_control, count_members(membership.table.offsets));
-  checkpoint += names.get_encoded_runs();
-  ByteWriter(checkpoint).write(shares, membership);
-  return checkpoint;
+  std::string saved;  // As SavedMembership, without a copy of the membership.
+  ByteWriter(saved).write(count_members(membership.table.offsets), shares, membership);
+  const std::string checkpoint =
+      encode_value(GroupCheckpoint{coordinator_.get_session().lineage_id, handle, record,
+                                   format_components(group.path), group.is_control, saved});
+  return encode_value(CheckpointParts{checkpoint, names.get_encoded_runs()});
 }
 
 Result<GroupHandle> GroupManager::restore_group(std::string_view bytes, const GroupOptions& options) {
-  Result<GroupCheckpoint> checkpoint = decode_value<GroupCheckpoint>(bytes);
+  const Result<CheckpointParts> parts = decode_value<CheckpointParts>(bytes);
+  const Result<GroupCheckpoint> checkpoint =
+      parts ? decode_value<GroupCheckpoint>(parts->group) : forward_error(parts);
   Result<Path> path = checkpoint ? parse_path(checkpoint->path) : forward_error(checkpoint);
   if (!path) return forward_error(path);
   path->options = options;
@@ -199,16 +215,21 @@ Result<GroupHandle> GroupManager::restore_group(std::string_view bytes, const Gr
   handle.is_control = checkpoint->is_control;
   handle.is_restored = true;
   handle.open_deadline = coordinator_.get_time() + options.timeout;
-  auto membership = build_membership(std::move(*checkpoint), coordinator_.get_roster().get_entries().size());
-  if (!membership) {
+  const auto build = [&](NameTable names) {
+    return decode_value<SavedMembership>(checkpoint->membership).and_then([&](SavedMembership&& saved) {
+      return build_membership(std::move(saved), std::move(names),
+                              coordinator_.get_roster().get_entries().size());
+    });
+  };
+  const auto restored =
+      resources_.memberships.restore_membership(parts->names, compute_digest(checkpoint->membership), build);
+  if (!restored) {
     close_group(id);
-    return forward_error(membership);
+    return forward_error(restored);
   }
-  // The predecessor's budget had room for the group, which a refusal would lose.
   handle.own_memory = std::make_shared<MemoryReservation>(resources_.budget);
-  handle.own_memory->force_size(count_storage_bytes(*membership));
-  handle.memory = handle.own_memory;
-  handle.membership = std::make_shared<const Membership>(std::move(*membership));
+  handle.memory = {*restored, (*restored)->memory.get()};
+  handle.membership = {*restored, &(*restored)->membership};
   return id;
 }
 

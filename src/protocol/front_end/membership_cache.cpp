@@ -1,5 +1,7 @@
 #include "protocol/front_end/membership_cache.h"
 
+#include <bit>
+
 namespace tgfs {
 namespace {
 
@@ -38,23 +40,61 @@ void MembershipCache::add_builder(const Digest& key, const MembershipBuilder& bu
 }
 
 Result<SharedReservation> MembershipCache::reserve_membership(const Membership& membership) {
+  return reserve_membership(membership,
+                            [this](uint64_t byte_count) { return reserve_memory(budget_, byte_count); });
+}
+
+Result<SharedReservation> MembershipCache::reserve_membership(const Membership& membership,
+                                                              const Reserver& reserve) {
   constexpr uint64_t kMinSharedBytes = 64 << 10;
   const NameTable& names = membership.table.names;
   const uint64_t name_bytes = names.count_storage_bytes();
   const uint64_t byte_count = count_storage_bytes(membership);
-  if (name_bytes < kMinSharedBytes) return reserve_memory(budget_, byte_count);
+  if (name_bytes < kMinSharedBytes) return reserve(byte_count);
   std::erase_if(name_reservations_, [](const auto& entry) { return entry.second.expired(); });
-  std::weak_ptr<MemoryReservation>& entry = name_reservations_[&names.get_sorted_names()];
-  SharedReservation shared = entry.lock();
+  std::weak_ptr<SharedNames>& entry = name_reservations_[&names.get_sorted_names()];
+  std::shared_ptr<SharedNames> shared = entry.lock();
   if (!shared) {
-    const auto memory = reserve_memory(budget_, name_bytes);
+    const auto memory = reserve(name_bytes);
     if (!memory) return memory;
-    shared = {std::make_shared<std::pair<NameTable, SharedReservation>>(names, *memory), memory->get()};
-    entry = shared;
+    entry = shared = std::make_shared<SharedNames>(SharedNames{names, *memory});
   }
-  return reserve_memory(budget_, byte_count - name_bytes).map([&shared](SharedReservation own) {
-    return attach_reservation(std::move(own), std::move(shared));
+  return reserve(byte_count - name_bytes).map([&shared](SharedReservation own) {
+    return attach_reservation(std::move(own), SharedReservation(shared, shared->memory.get()));
   });
+}
+
+Result<NameTable> MembershipCache::restore_names(std::string_view encoded_names) const {
+  for (const auto& [key, entry] : name_reservations_) {
+    if (const auto shared = entry.lock(); shared && shared->names.get_encoded_runs() == encoded_names)
+      return shared->names;
+  }
+  return decode_value<std::vector<NameRun>>(encoded_names).map([](std::vector<NameRun>&& runs) {
+    return NameTable(std::move(runs));
+  });
+}
+
+Result<std::shared_ptr<const MembershipCache::RestoredMembership>> MembershipCache::restore_membership(
+    std::string_view encoded_names, const Digest& digest,
+    const std::function<Result<Membership>(NameTable)>& build_membership) {
+  const std::pair key(compute_digest(encoded_names), digest);
+  if (const auto found = restored_memberships_.find(key); found != restored_memberships_.end()) {
+    if (auto restored = found->second.lock()) return restored;
+  }
+  Result<Membership> membership = restore_names(encoded_names).and_then(build_membership);
+  if (!membership) return forward_error(membership);
+  const auto force_reservation = [this](uint64_t byte_count) {
+    auto memory = std::make_shared<MemoryReservation>(budget_);
+    memory->force_size(byte_count);
+    return memory;
+  };
+  SharedReservation memory = reserve_membership(*membership, force_reservation).value();
+  const auto restored = std::make_shared<const RestoredMembership>(
+      RestoredMembership{std::move(*membership), std::move(memory)});
+  if (std::has_single_bit(restored_memberships_.size()))
+    std::erase_if(restored_memberships_, [](const auto& entry) { return entry.second.expired(); });
+  restored_memberships_[key] = restored;
+  return restored;
 }
 
 void MembershipCache::evict_older_half() {

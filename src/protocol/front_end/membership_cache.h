@@ -29,6 +29,18 @@ class MembershipCache final : private EvictableMemory {
   // For the state machine's thread.
   Result<SharedReservation> reserve_membership(const Membership& membership);
 
+  struct RestoredMembership {
+    Membership membership;
+    SharedReservation memory;
+  };
+
+  // Returns the membership of a checkpoint, even beyond the budget: the predecessor's had room for it. Equal
+  // memberships and equal tables of names exist once, as they may have there. `digest` is of all but the
+  // names. For the state machine's thread.
+  Result<std::shared_ptr<const RestoredMembership>> restore_membership(
+      std::string_view encoded_names, const Digest& digest,
+      const std::function<Result<Membership>(NameTable)>& build_membership);
+
  private:
   struct Entry {
     Digest key;
@@ -36,6 +48,15 @@ class MembershipCache final : private EvictableMemory {
     uint64_t byte_count = 0;
   };
 
+  struct SharedNames {
+    NameTable names;
+    SharedReservation memory;
+  };
+
+  using Reserver = std::function<Result<SharedReservation>(uint64_t byte_count)>;
+
+  Result<SharedReservation> reserve_membership(const Membership& membership, const Reserver& reserve);
+  Result<NameTable> restore_names(std::string_view encoded_names) const;
   void evict_older_half() override;
   void evict_oldest_entry();  // Requires `mutex_`.
 
@@ -44,7 +65,8 @@ class MembershipCache final : private EvictableMemory {
   std::list<Entry> entries_;  // The most recently used one first.
   uint64_t byte_count_ = 0;
   // Each also keeps its table, so no other table can have that address.
-  std::map<const SortedNames*, std::weak_ptr<MemoryReservation>> name_reservations_;
+  std::map<const SortedNames*, std::weak_ptr<SharedNames>> name_reservations_;
+  std::map<std::pair<Digest, Digest>, std::weak_ptr<const RestoredMembership>> restored_memberships_;
 };
 
 }  // namespace tgfs

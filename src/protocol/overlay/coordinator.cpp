@@ -433,7 +433,15 @@ uint64_t Coordinator::begin_operation() {
 
 uint64_t Coordinator::allocate_operation_number() {
   if (has_predecessor_) last_operation_number_ = std::max(last_operation_number_, restart_operation_number_);
-  return ++last_operation_number_;
+  raise_number_bound(++last_operation_number_);
+  return last_operation_number_;
+}
+
+// The bound stays a step ahead, because a standby gets it later. As microseconds, two steps are less than a
+// start takes, so a session that has lost its journal still continues above them.
+void Coordinator::raise_number_bound(uint64_t used_number) {
+  constexpr uint64_t kStep = 1 << 13;
+  if (used_number + kStep > number_bound_) on_number_bound_(number_bound_ = used_number + 2 * kStep);
 }
 
 void Coordinator::end_operation(uint64_t number) {

@@ -104,11 +104,17 @@ class Coordinator final : public StateMachine {
   void add_group(uint64_t group);
   void remove_group(uint64_t group);
   // Lets `add_group` take the groups of the earlier front ends of `lineage_id`. Precedes the first event.
-  // Returns the first number that none of those front ends has used.
-  uint64_t continue_lineage(uint32_t lineage_id) {
+  // `number_bound` is their last one. Returns the first number that none of those front ends has used.
+  uint64_t continue_lineage(uint32_t lineage_id, uint64_t number_bound) {
     session_.lineage_id = lineage_id;
-    return last_operation_number_ = restart_operation_number_;
+    return last_operation_number_ = std::max(restart_operation_number_, number_bound);
   }
+  // `on_bound` must save a bound for the successors, whose clock may be set back. It runs before a number
+  // above the previous bound is used.
+  void set_number_bound_handler(std::function<void(uint64_t)> on_bound) {
+    on_number_bound_ = std::move(on_bound);
+  }
+  void raise_number_bound(uint64_t used_number);
   // Nodes keep every group of the earlier front ends, until `remove_group` names it or `should_retain` is
   // false.
   void retain_earlier_groups(bool should_retain);
@@ -216,6 +222,8 @@ class Coordinator final : public StateMachine {
   uint64_t next_id_ = 1;
   uint64_t operation_count_ = 0;
   uint64_t last_operation_number_ = 0;
+  uint64_t number_bound_ = 0;
+  std::function<void(uint64_t)> on_number_bound_ = [](uint64_t /*bound*/) {};
   uint64_t restart_operation_number_ = 0;
   uint64_t received_byte_count_ = 0;
   std::optional<TimerId> plan_timer_;

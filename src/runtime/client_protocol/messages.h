@@ -32,7 +32,9 @@ struct HelloRequest {
   // Random, or 0. A connection takes the files of an earlier one with this key, whose route is lost.
   uint64_t client_key = 0;
   uint64_t restore_count = 0;  // Of the RestoreRequests that follow. The client has no other file.
-  TGFS_FIELDS(clock_id, lineage_id, is_mount, term, client_key, restore_count)
+  // Set by a gateway. Its own exit also ends the connection, so the files then await a ReleaseClientRequest.
+  bool has_gateway = false;
+  TGFS_FIELDS(clock_id, lineage_id, is_mount, term, client_key, restore_count, has_gateway)
 
   struct Reply {
     uint32_t lineage_id = 0;
@@ -270,6 +272,14 @@ struct ClaimGroupRequest {
 // The files and temporary groups then outlast the client while a child of it has the socket.
 struct ShareConnectionRequest {};
 
+// A gateway sends this on a connection of its own when a client has ended. It has no effect if the client has
+// sent a later hello than `hello_call`.
+struct ReleaseClientRequest {
+  uint64_t client_key = 0;
+  uint64_t hello_call = 0;
+  TGFS_FIELDS(client_key, hello_call)
+};
+
 // See ResponseHeader::shared_size.
 struct ReleaseSlotRequest {
   uint32_t index = 0;
@@ -349,7 +359,7 @@ using Request =
                  ClaimGroupRequest, ShareConnectionRequest, ReleaseSlotRequest, BarrierRequest,
                  TopologyRequest, CountersRequest, RemoveDaemonsRequest, ShutDownRequest, GuessJobsRequest,
                  FormatNodesRequest, AddCredentialRequest, ListCredentialsRequest, RevokeCredentialRequest,
-                 UseCredentialRequest, RenewChangeRequest, ClockRequest>;
+                 UseCredentialRequest, RenewChangeRequest, ClockRequest, ReleaseClientRequest>;
 
 // The body of a response.
 template <typename Reply>

@@ -60,12 +60,16 @@ const std::string& get_clock_id() {
 
 uint64_t get_clock_digest() { return compute_digest(get_clock_id()).low; }
 
-uint64_t make_client_id(pid_t pid) {
+uint64_t get_pid_namespace_digest() {
   std::error_code error;
-  static const uint64_t namespace_digest =
+  static const uint64_t digest =
       compute_digest(get_clock_id() + std::filesystem::read_symlink("/proc/self/ns/pid", error).string()).low;
+  return digest;
+}
+
+uint64_t make_client_id(pid_t pid) {
   const pid_t session = ::getsid(pid);
-  return session < 0 ? 0 : (namespace_digest | 1) << 32 | session;
+  return session < 0 ? 0 : (get_pid_namespace_digest() | 1) << 32 | session;
 }
 
 }  // namespace tgfs::client_protocol

@@ -19,6 +19,8 @@ bool is_trusted_peer(int descriptor);
 // Returns a text that is equal in the processes of one boot and time namespace.
 const std::string& get_clock_id();
 uint64_t get_clock_digest();
+// Equal in the processes that also have one PID namespace.
+uint64_t get_pid_namespace_digest();
 // Identifies the process session of `pid`, or with 0 of the caller, among those of all hosts. Returns 0 if
 // there is no such process.
 uint64_t make_client_id(pid_t pid);

@@ -333,7 +333,7 @@ Status SessionDirectory::append_state(SavedState state, std::string_view content
   return {};
 }
 
-Result<uint64_t> SessionDirectory::increment_epoch() const {
+Result<uint64_t> SessionDirectory::increment_epoch(uint64_t unsaved_epoch) const {
   const auto text = load_state(SavedState::kEpoch);
   if (!text) return forward_error(text);
   uint64_t epoch = 0;
@@ -344,7 +344,8 @@ Result<uint64_t> SessionDirectory::increment_epoch() const {
              std::from_chars(text->data(), text->data() + text->size(), epoch).ec != std::errc()) {
     return make_error(EINVAL, "{} does not hold a number", get_state_path(SavedState::kEpoch));
   }
-  const Status status = save_state(SavedState::kEpoch, std::to_string(++epoch));
+  epoch = std::max(epoch, unsaved_epoch) + 1;
+  const Status status = save_state(SavedState::kEpoch, std::to_string(epoch));
   if (!status) return forward_error(status);
   return epoch;
 }

@@ -107,8 +107,8 @@ class SessionDirectory {
   // Also overwrites the bytes at `header_offset` with `header`.
   Status append_state(SavedState state, std::string_view content, size_t header_offset,
                       std::string_view header) const;
-  // Saves and returns the next epoch, starting at 1.
-  Result<uint64_t> increment_epoch() const;
+  // Saves and returns the next epoch, starting at 1. It also exceeds `unsaved_epoch`.
+  Result<uint64_t> increment_epoch(uint64_t unsaved_epoch = 0) const;
   // Removes the key and all state but the epoch, so that the next front end starts a new session.
   void clear_state() const;
   // The same, but keeps the ID, by which a later command finds the processes that the session has stopped.

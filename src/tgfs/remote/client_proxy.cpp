@@ -33,7 +33,10 @@ void remove_host_references(protocol::Request& request) {
 
 class ClientProxy final : public StreamFilter {
  public:
-  explicit ClientProxy(std::unique_ptr<RequestPolicy> policy) : policy_(std::move(policy)) {}
+  ClientProxy(std::unique_ptr<RequestPolicy> policy, std::shared_ptr<TunnelClients> clients)
+      : policy_(std::move(policy)), clients_(std::move(clients)) {}
+
+  void handle_peer_end() override { clients_->release_client(client_key_); }
 
   Status filter_requests(std::string_view bytes, Duration clock_offset, std::string& to_front_end,
                          std::string& to_client) override {
@@ -100,9 +103,11 @@ class ClientProxy final : public StreamFilter {
     if (request && policy_) request = policy_->admit_request(header.call, *request);
     if (!request) return refuse_request(header.call, request.error());
     remove_host_references(*request);
-    // A policy counts the files of its own stream.
-    if (auto* hello = std::get_if<protocol::HelloRequest>(&*request); hello != nullptr && policy_)
-      hello->client_key = 0;
+    if (auto* hello = std::get_if<protocol::HelloRequest>(&*request)) {
+      if (policy_) hello->client_key = 0;  // A policy counts the files of its own stream.
+      hello->has_gateway = true;
+      if (hello->client_key != 0) clients_->add_client(client_key_ = hello->client_key, header.call);
+    }
     if (header.has_server_time == 0) header.start_time = convert_start_time(header.start_time, clock_offset);
     header.timeout = std::clamp(header.timeout, Duration(), protocol::kNoTimeout);
     to_front_end += protocol::encode_frame(header, *request);
@@ -124,6 +129,8 @@ class ClientProxy final : public StreamFilter {
   }
 
   std::unique_ptr<RequestPolicy> policy_;
+  std::shared_ptr<TunnelClients> clients_;
+  uint64_t client_key_ = 0;
   std::string requests_;   // The start of the next one.
   std::string responses_;  // The same.
   std::string refusals_;
@@ -134,8 +141,27 @@ class ClientProxy final : public StreamFilter {
 
 }  // namespace
 
-std::unique_ptr<StreamFilter> create_client_proxy(std::unique_ptr<RequestPolicy> policy) {
-  return std::make_unique<ClientProxy>(std::move(policy));
+// The client's own connection may be full, or may have ended with an earlier front end.
+void TunnelClients::release_client(uint64_t key) {
+  const auto client = hello_calls_.extract(key);
+  if (client.empty()) return;
+  const Result<FileDescriptor> socket = protocol::connect_to_socket(socket_path_);
+  if (!socket) return;
+  // The last request of a closed connection does not run, so a byte follows it.
+  const std::string bytes =
+      protocol::encode_frame(protocol::RequestHeader{},
+                             protocol::Request(protocol::ReleaseClientRequest{key, client.mapped()})) +
+      '\0';
+  ::send(socket->get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+}
+
+void TunnelClients::release_all_clients() {
+  while (!hello_calls_.empty()) release_client(hello_calls_.begin()->first);
+}
+
+std::unique_ptr<StreamFilter> create_client_proxy(std::unique_ptr<RequestPolicy> policy,
+                                                  std::shared_ptr<TunnelClients> clients) {
+  return std::make_unique<ClientProxy>(std::move(policy), std::move(clients));
 }
 
 std::string encode_refusal(protocol::CallId call, const Error& error) {

@@ -8,7 +8,6 @@
 
 #include "base/common/parsing.h"
 #include "runtime/client_protocol/unix_socket.h"
-#include "tgfs/remote/client_proxy.h"
 
 namespace tgfs::remote {
 namespace {
@@ -73,7 +72,7 @@ void Gateway::attach_tunnel(LinkEntry& entry, const TunnelStatus& status) {
     std::ignore = make_room(0);  // Each remaining tunnel has a link, so their number is limited.
     tunnels_[status.tunnel_id] = {
         std::make_unique<StreamSet>(loop_, kResponseWindowBytes, kRequestWindowBytes),
-        status.last_started_stream};
+        status.last_started_stream, std::make_shared<TunnelClients>(config_.socket_path)};
   }
   TunnelEntry& tunnel = tunnels_.at(entry.tunnel_id = status.tunnel_id);
   tunnel.contact_time = Clock::now();
@@ -87,7 +86,9 @@ Status Gateway::start_stream(uint64_t tunnel_id, StreamId id) {
     return make_error(ECONNREFUSED, "the session has ended");
   if (!socket) return forward_error(socket);
   tunnels_.at(tunnel_id).streams->add_stream(
-      id, std::move(*socket), create_client_proxy(config_.create_policy([this] { return evict_tunnel(); })));
+      id, std::move(*socket),
+      create_client_proxy(config_.create_policy([this] { return evict_tunnel(); }),
+                          tunnels_.at(tunnel_id).clients));
   return {};
 }
 
@@ -120,7 +121,7 @@ void Gateway::remove_link(const LinkEntry& entry) {
 }
 
 void Gateway::remove_tunnel(LinkEntry& entry) {
-  tunnels_.erase(entry.tunnel_id);
+  if (const auto tunnel = tunnels_.extract(entry.tunnel_id)) tunnel.mapped().clients->release_all_clients();
   remove_link(entry);
   if (config_.ends_with_last_tunnel && tunnels_.empty() && links_.empty()) loop_.stop();
 }

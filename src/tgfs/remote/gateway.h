@@ -5,6 +5,7 @@
 #include <list>
 
 #include "runtime/session/session_directory.h"
+#include "tgfs/remote/client_proxy.h"
 #include "tgfs/remote/request_policy.h"
 #include "tgfs/remote/stream_set.h"
 
@@ -33,6 +34,7 @@ class Gateway {
   struct TunnelEntry {
     std::unique_ptr<StreamSet> streams;
     StreamId last_stream_id = 0;
+    std::shared_ptr<TunnelClients> clients;
     TimePoint contact_time;
   };
 

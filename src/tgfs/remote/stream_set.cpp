@@ -114,7 +114,11 @@ void StreamSet::write_socket(Stream& stream) {
   // A filter's own responses count against the window too.
   if (stream.to_socket.empty() && (has_room || !stream.filter || !stream.filter->may_respond()))
     stream.consumed_offset = stream.receive_offset;
-  if (stream.to_socket.empty() && stream.has_peer_ended) stream.close_socket();
+  if (stream.to_socket.empty() && stream.has_peer_ended) {
+    const std::unique_ptr<StreamFilter> filter = std::move(stream.filter);
+    stream.close_socket();
+    if (filter) filter->handle_peer_end();
+  }
   if (stream.watch) stream.watch->set_interest(has_room, !stream.to_socket.empty());
 }
 

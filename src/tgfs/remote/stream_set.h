@@ -17,6 +17,8 @@ class StreamFilter {
   virtual void inspect_socket(int /*descriptor*/) {}
   virtual bool may_respond() const { return true; }  // In `filter_requests`.
   virtual bool is_abandoned() const { return false; }
+  // Follows the close of the socket, if the other side's socket was closed first.
+  virtual void handle_peer_end() {}
   // Both take the next bytes of their direction, and append to the queues. They are named for the gateway,
   // whose socket has the responses.
   virtual Status filter_requests(std::string_view bytes, Duration clock_offset, std::string& to_front_end,

@@ -3,6 +3,9 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <set>
+#include "base/common/digest.h"
+#include "protocol/front_end/checkpoint_format.h"
 #include "protocol/overlay/layout.h"
 
 namespace tgfs {
@@ -11,21 +14,59 @@ namespace {
 struct GroupRecord {
   pid_t owner_pid = 0;
   std::string_view line;
-  std::string_view checkpoint;  // Empty until the membership is fixed.
+  CheckpointParts checkpoint;  // Empty until the membership is fixed.
   std::string_view identity;
+  std::string_view names_key;  // If not empty, the checkpoint's names are in JournalTable::kNameTables.
 
-  TGFS_FIELDS(owner_pid, line, checkpoint, identity)
+  TGFS_FIELDS(owner_pid, line, checkpoint, identity, names_key)
 };
+
+// The budget counts a table of names once for all its groups, so the journal also has it once.
+constexpr size_t kMinSharedNameBytes = 2 << 10;
+
+const StateJournal::Records& get_records(const StateJournal& journal, JournalTable table) {
+  static const StateJournal::Records kNoRecords;
+  const auto found = journal.get_tables().find(table);
+  return found != journal.get_tables().end() ? found->second : kNoRecords;
+}
+
+// Returns the key of `names`.
+std::string store_names(StateJournal& journal, std::string_view names) {
+  const Digest digest = compute_digest(names);
+  std::string key = encode_value(std::pair(digest.low, digest.high));
+  if (!get_records(journal, JournalTable::kNameTables).contains(key))
+    journal.put_record(JournalTable::kNameTables, key, names);
+  return key;
+}
+
+void erase_unused_names(StateJournal& journal) {
+  std::set<std::string, std::less<>> unused_keys;
+  for (const auto& [key, names] : get_records(journal, JournalTable::kNameTables)) unused_keys.insert(key);
+  for (const auto& [name, record] : get_records(journal, JournalTable::kNamedGroups)) {
+    if (unused_keys.empty()) return;
+    unused_keys.erase(std::string(decode_value<GroupRecord>(record).value().names_key));
+  }
+  for (const std::string& key : unused_keys) journal.erase_record(JournalTable::kNameTables, key);
+}
 
 }  // namespace
 
 void NamedGroup::update_record() {
   StateJournal& journal = *context_.lock()->journal;
-  if (!is_present_) return journal.erase_record(JournalTable::kNamedGroups, name_);
+  if (!is_present_) {
+    journal.erase_record(JournalTable::kNamedGroups, name_);
+    return erase_unused_names(journal);
+  }
   const std::optional<ScopedGroup>& group = group_ ? group_ : uncommitted_group_;
   const std::string checkpoint = group ? group->get_service().save_group(group->get_handle()) : "";
-  journal.put_record(JournalTable::kNamedGroups, name_,
-                     encode_value(GroupRecord{owner_pid_, line_, checkpoint, identity_}));
+  GroupRecord record{owner_pid_, line_,
+                     group ? decode_value<CheckpointParts>(checkpoint).value() : CheckpointParts(),
+                     identity_};
+  const std::string names_key = record.checkpoint.names.size() >= kMinSharedNameBytes
+                                    ? store_names(journal, std::exchange(record.checkpoint.names, {}))
+                                    : "";
+  record.names_key = names_key;
+  journal.put_record(JournalTable::kNamedGroups, name_, encode_value(record));
 }
 
 void NamedGroup::commit_record(Duration timeout, Callback<void> on_done) {
@@ -49,15 +90,18 @@ void NamedGroup::commit_presence(bool is_present, Callback<void> on_done) {
 }
 
 Status NamedGroup::restore_record(std::string_view record) {
-  const auto [owner_pid, line, checkpoint, identity] = decode_value<GroupRecord>(record).value();
+  auto [owner_pid, line, checkpoint, identity, names_key] = decode_value<GroupRecord>(record).value();
   owner_pid_ = owner_pid;
   identity_ = identity;
   is_present_ = true;
-  if (checkpoint.empty()) return {};
+  if (checkpoint.group.empty()) return {};
+  if (!names_key.empty())
+    checkpoint.names =
+        get_records(*context_.lock()->journal, JournalTable::kNameTables).at(std::string(names_key));
   line_ = line;
   selection_ = parse_path(line_).value();
   return context_.lock()
-      ->service.restore_group(checkpoint, selection_.options)
+      ->service.restore_group(encode_value(checkpoint), selection_.options)
       .map([this](GroupHandle handle) { group_.emplace(context_, handle); });
 }
 

@@ -48,12 +48,13 @@ ClientConnection::ClientConnection(ServerContext& context, FileDescriptor socket
                                    std::function<void()> on_closed)
     : context_(context),
       client_pid_(protocol::get_peer_credentials(socket.get()).value_or(ucred{}).pid),
+      on_closed_(std::move(on_closed)),
       stream_(
           context.loop, std::move(socket), context.admission,
           [this](const ClientCall& call, const Result<std::string_view>& body) {
             body ? dispatch_request(call, *body) : send_status(call, forward_error(body));
           },
-          std::move(on_closed)),
+          [this] { handle_stream_end(); }),
       arena_(context.loop, context.file_system.get_budget()),
       client_check_timer_(context.loop.create_timer([this] { check_client(); })) {
   client_check_timer_->set_expiry(Clock::now() + kClientCheckInterval);
@@ -64,44 +65,79 @@ ClientConnection::~ClientConnection() {
   if (const auto latest = context_.latest_connections.find(client_key_);
       latest != context_.latest_connections.end() && latest->second == this)
     context_.latest_connections.erase(latest);
+  remove_client_record();
   release_resources();
   for (auto& [id, barrier] : barriers_) context_.loop.post_task(std::move(barrier.first));
 }
 
 void ClientConnection::check_client() {
   if ((!files_.empty() || !temporary_groups_.empty()) &&
-      std::ranges::all_of(std::array{client_pid_, opener_pid_, stream_.get_sender_pid()}, has_process_exited))
+      std::ranges::all_of(list_client_pids(), has_process_exited))
     release_resources();
   client_check_timer_->set_expiry(Clock::now() + kClientCheckInterval);
 }
 
-void ClientConnection::release_resources() {
-  const std::map files = std::exchange(files_, {});
-  read_only_file_count_ = 0;
-  for (const auto& [id, entry] : files) {
+std::vector<pid_t> ClientConnection::list_client_pids() const {
+  return {client_pid_, opener_pid_, stream_.get_sender_pid()};
+}
+
+void ClientConnection::update_client_record() {
+  if (files_.empty() || client_key_ == 0 || is_remote_ || !client_check_timer_) return;
+  if (std::vector<pid_t> pids = list_client_pids(); pids != recorded_pids_)
+    context_.clients.save_client(client_key_, recorded_pids_ = std::move(pids));
+}
+
+void ClientConnection::remove_client_record() {
+  if (!std::exchange(recorded_pids_, {}).empty()) context_.clients.remove_client(client_key_);
+}
+
+void ClientConnection::handle_stream_end() {
+  if (!has_gateway_ || (files_.empty() && inherited_files_.empty() && temporary_groups_.empty()))
+    return std::exchange(on_closed_, nullptr)();
+  abandon_calls();
+  close_timer_ = context_.loop.create_timer([this] { std::exchange(on_closed_, nullptr)(); });
+  close_timer_->set_expiry(Clock::now() + kInheritanceDuration);
+}
+
+void ClientConnection::abandon_calls() {
+  for (const auto& [id, entry] : files_) {
     if (entry.writer &&
         (stream_.has_unfinished_request() || change_expiries_.has_change(id) || awaits_first_write(entry)))
       context_.file_system.get_results().record_lost_write((*entry.file)->get_client_id());
   }
   change_expiries_.revoke_all_changes();
-  for (const auto& [id, entry] : files) {
+  for (const auto& [id, entry] : files_) {
     if (entry.file) (*entry.file)->abandon_reads();
   }
+}
+
+void ClientConnection::retire_connection() {
+  stream_.ignore_requests();
+  remove_client_record();
+  release_resources();
+  if (close_timer_) close_timer_->set_expiry(Clock::now());
+}
+
+void ClientConnection::release_resources() {
+  if (!close_timer_) abandon_calls();
+  const std::map files = std::exchange(files_, {});
+  inherited_files_.clear();
+  read_only_file_count_ = 0;
   // Another client may have removed a group already.
   for (const std::string& path : std::exchange(temporary_groups_, {}))
     context_.file_system.remove_directory(path);
 }
 
 void ClientConnection::replace_connection(ClientConnection& previous) {
-  previous.stream_.ignore_requests();
   inherited_files_.merge(previous.inherited_files_);
   for (const auto& [id, entry] : previous.files_) {
-    // The old object of a real file could continue a write of several operations beside the restored one.
-    if (entry.file && (entry.is_read_only || (*entry.file)->has_repeatable_writes()))
+    // The old object could continue such a change beside the restored one. Its outcome is unknown to the
+    // client, which therefore refuses all further changes of the file.
+    if (entry.file && (entry.running_change_count == 0 || (*entry.file)->has_repeatable_writes()))
       inherited_files_[id] = *entry.file;
   }
   temporary_groups_.merge(previous.temporary_groups_);
-  previous.release_resources();
+  previous.retire_connection();
 }
 
 ClientConnection::FileEntry& ClientConnection::add_file(protocol::FileId id, std::string_view path,
@@ -128,6 +164,7 @@ bool ClientConnection::awaits_first_write(const FileEntry& entry) const {
 }
 
 bool ClientConnection::may_have_lost_write(ClientId client_id) const {
+  if (stream_.is_closed()) return false;  // `abandon_calls` has recorded the loss.
   return std::ranges::any_of(files_, [&](const auto& item) {
     return awaits_first_write(item.second) && (*item.second.file)->get_client_id() == client_id;
   });
@@ -187,7 +224,8 @@ Callback<void> ClientConnection::make_status_callback(const ClientCall& call) {
 }
 
 bool ClientConnection::has_unfinished_file(std::string_view path) const {
-  return files_.size() > read_only_file_count_ && std::ranges::any_of(files_, [&](const auto& item) {
+  return !stream_.is_closed() && files_.size() > read_only_file_count_ &&
+         std::ranges::any_of(files_, [&](const auto& item) {
            const FileEntry& entry = item.second;
            return !entry.path.empty() && entry.file && (*entry.file)->has_unfinished_input() &&
                   context_.file_system.may_affect(entry.path, path);
@@ -231,7 +269,8 @@ void ClientConnection::dispatch_request(const ClientCall& call, std::string_view
         mounts.insert(mount);
         return mount->start_barrier((call.timeout - call.get_wait_duration()) / kBarrierTimeoutDivisor,
                                     [this, self = weak_from_this(), call, text = std::string(body), mounts] {
-                                      if (!self.expired()) dispatch_request(call, text, mounts);
+                                      if (!self.expired() && !stream_.is_closed())
+                                        dispatch_request(call, text, mounts);
                                     });
       }
     }
@@ -245,6 +284,7 @@ void ClientConnection::dispatch_request(const ClientCall& call, std::string_view
     }
   };
   std::visit(dispatch, *decoded);
+  update_client_record();
 }
 
 // A library's path can name a temporary group, whose name another lineage reuses.
@@ -255,15 +295,17 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::He
     if (latest != nullptr && latest->hello_call_ > hello_call_) return stream_.ignore_requests();
     if (ClientConnection* const previous = std::exchange(latest, this)) replace_connection(*previous);
   }
+  has_gateway_ = request.has_gateway && client_key_ != 0;
+  if (has_gateway_) client_check_timer_.reset();
   is_mount_ = request.is_mount;
   if (is_mount_) context_.mounts.insert(this);
   stream_.configure_client(request.clock_id == protocol::get_clock_id(), is_mount_);
   const uint32_t lineage_id = context_.file_system.get_lineage_id();
   const bool is_same_lineage = request.lineage_id.value_or(lineage_id) == lineage_id;
   // Invariant: a client never returns to a front end of an earlier term, whose writes could overtake the
-  // client's earlier ones.
-  const bool is_superseded = is_same_lineage && request.term > context_.session.get_term();
-  if ((is_mount_ || is_same_lineage) && !is_superseded) {
+  // client's earlier ones. The connection ends when this front end steps down, and the client then continues.
+  if (is_same_lineage && request.term > context_.session.get_term()) return stream_.ignore_requests();
+  if (is_mount_ || is_same_lineage) {
     pending_restore_count_ = request.restore_count;
     if (pending_restore_count_ == 0 && client_key_ != 0)
       context_.file_system.close_unclaimed_groups(client_key_);
@@ -271,10 +313,7 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::He
                                                           protocol::get_clock_digest()});
   }
   stream_.ignore_requests();
-  send_status(call,
-              make_error(ENOTCONN, "{}",
-                         is_superseded ? "the standby of this front end has taken over the session"
-                                       : "the session was started again, without this connection's groups"));
+  send_status(call, make_error(ENOTCONN, "the session was started again, without this connection's groups"));
 }
 
 void ClientConnection::extend_waiting_call(const ClientCall& call, std::string_view path) {
@@ -420,10 +459,12 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::Ch
     remove_file(request.file);
     return send_reply(call, protocol::ChangeRequest::Reply{});
   }
-  if (has_several_operations(*file, request)) {
+  const bool is_compound = has_several_operations(*file, request);
+  if (is_compound) {
     // Invariant: a recovery never applies its write.
     if (request.tag.id != 0) return send_status(call, make_error(EINVAL, "this change takes no tag"));
     stream_.report_progress(call);
+    ++entry.running_change_count;
   }
   if (const ScopedGroup* group = file->find_group()) {
     group->get_service().set_write_expiry(
@@ -432,19 +473,20 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::Ch
   }
   set_write_tag(*file, request.tag);
   deduct_wait(call, *file);
-  apply_change(
-      *file, request,
-      [this, call, self = weak_from_this(), file, flags = entry.flags](const Result<uint64_t>& size) {
-        if (self.expired()) return;
-        change_expiries_.remove_change(call.id);
-        const std::shared_ptr<const StoredReport> report = file->take_report();
-        send_reply(call,
-                   protocol::ChangeRequest::Reply{size ? std::nullopt : std::optional(size.error()),
-                                                  file->is_complete(),
-                                                  report ? std::optional(report->operation) : std::nullopt,
-                                                  size.value_or(0), describe_file(*file, flags)},
-                   report ? report->content : ChunkedContent());
-      });
+  apply_change(*file, request,
+               [this, call, self = weak_from_this(), file, flags = entry.flags, id = request.file,
+                is_compound](const Result<uint64_t>& size) {
+                 if (self.expired()) return;
+                 if (is_compound && files_.contains(id)) --files_.at(id).running_change_count;
+                 change_expiries_.remove_change(call.id);
+                 const std::shared_ptr<const StoredReport> report = file->take_report();
+                 send_reply(call,
+                            protocol::ChangeRequest::Reply{
+                                size ? std::nullopt : std::optional(size.error()), file->is_complete(),
+                                report ? std::optional(report->operation) : std::nullopt, size.value_or(0),
+                                describe_file(*file, flags)},
+                            report ? report->content : ChunkedContent());
+               });
   set_write_tag(*file, {});
 }
 
@@ -494,6 +536,17 @@ void ClientConnection::handle_request(const ClientCall& /*call*/,
 void ClientConnection::handle_request(const ClientCall& /*call*/,
                                       const protocol::ShareConnectionRequest& /*request*/) {
   client_check_timer_.reset();
+  remove_client_record();
+}
+
+void ClientConnection::handle_request(const ClientCall& /*call*/,
+                                      const protocol::ReleaseClientRequest& request) {
+  if (const auto latest = context_.latest_connections.find(request.client_key);
+      latest != context_.latest_connections.end()) {
+    if (latest->second->hello_call_ > request.hello_call) return;
+    latest->second->retire_connection();
+  }
+  context_.file_system.close_unclaimed_groups(request.client_key);
 }
 
 void ClientConnection::handle_request(const ClientCall& call, const protocol::TopologyRequest& /*request*/) {
@@ -514,7 +567,10 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::Re
 }
 
 void ClientConnection::handle_request(const ClientCall& call, const protocol::AddCredentialRequest& request) {
-  send_status(call, context_.credentials.add_credential(request.credential));
+  const bool is_new = !context_.credentials.has_credential(request.credential.id);
+  const Status status = context_.credentials.add_credential(request.credential);
+  is_new ? context_.file_system.get_journal()->commit_changes(make_status_callback(call))
+         : send_status(call, status);
 }
 
 void ClientConnection::handle_request(const ClientCall& call,
@@ -525,7 +581,7 @@ void ClientConnection::handle_request(const ClientCall& call,
 void ClientConnection::handle_request(const ClientCall& call,
                                       const protocol::RevokeCredentialRequest& request) {
   context_.credentials.revoke_credential(request.credential);
-  send_status(call, {});
+  context_.file_system.get_journal()->commit_changes(make_status_callback(call));
 }
 
 void ClientConnection::handle_request(const ClientCall& /*call*/,

@@ -7,6 +7,7 @@
 #include "runtime/client_protocol/messages.h"
 #include "vfs/namespace/file_system.h"
 #include "vfs/socket/change_expiries.h"
+#include "vfs/socket/client_records.h"
 #include "vfs/socket/credential_registry.h"
 #include "vfs/socket/frame_stream.h"
 #include "vfs/socket/payload_arena.h"
@@ -30,6 +31,7 @@ struct ServerContext {
   std::map<uint64_t, ClientConnection*> latest_connections;  // By HelloRequest::client_key.
   // The temporary groups of earlier front ends that no connection has claimed, each with its client's PID.
   std::map<std::string, pid_t> unclaimed_groups = file_system.list_temporary_groups();
+  ClientRecords clients{*file_system.get_journal()};
   CredentialRegistry credentials{file_system.get_journal()};
   std::shared_ptr<RequestAdmission> admission =
       std::make_shared<RequestAdmission>(RequestAdmission{file_system.get_budget()});
@@ -46,12 +48,21 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
     std::string path;           // Only of a mount's file that is open for writing.
     bool is_read_only = false;  // It then takes nothing of the memory that is kept for `ctl`.
     int flags = 0;
+    int running_change_count = 0;        // Of those that take several operations.
     std::shared_ptr<const void> writer;  // See ResultStore::add_writer.
     // Until the first change of a `writer` on another host: an operation number that is as old as the open.
     uint64_t unwritten_since = 0;
   };
 
+  // The stream has ended. The client of a gateway may return by another route.
+  void handle_stream_end();
+  void abandon_calls();
   void release_resources();
+  // Runs no further request, and releases the resources.
+  void retire_connection();
+  std::vector<pid_t> list_client_pids() const;
+  void update_client_record();
+  void remove_client_record();
   // Takes what the client can restore from its `previous` connection, which runs no further request.
   void replace_connection(ClientConnection& previous);
   // A forked child may keep the socket open after the client has exited.
@@ -93,6 +104,7 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   void handle_request(const ClientCall& call, const client_protocol::TemporaryGroupRequest& request);
   void handle_request(const ClientCall& call, const client_protocol::ClaimGroupRequest& request);
   void handle_request(const ClientCall& call, const client_protocol::ShareConnectionRequest& request);
+  void handle_request(const ClientCall& call, const client_protocol::ReleaseClientRequest& request);
   void handle_request(const ClientCall& call, const client_protocol::TopologyRequest& request);
   void handle_request(const ClientCall& call, const client_protocol::CountersRequest& request);
   void handle_request(const ClientCall& call, const client_protocol::RemoveDaemonsRequest& request);
@@ -133,6 +145,9 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   pid_t opener_pid_ = client_pid_;
   const bool is_remote_ = client_pid_ == ::getpid();  // See ClientServer::connect_remote_client.
   bool is_mount_ = false;
+  bool has_gateway_ = false;
+  std::vector<pid_t> recorded_pids_;  // In `context_.clients`.
+  std::function<void()> on_closed_;
   uint64_t credential_id_ = 0;  // Of a guest.
   uint64_t client_key_ = 0;
   uint64_t pending_restore_count_ = 0;
@@ -145,7 +160,8 @@ class ClientConnection : public std::enable_shared_from_this<ClientConnection> {
   ChangeExpiries change_expiries_;
   size_t read_only_file_count_ = 0;
   std::set<std::string> temporary_groups_;
-  std::unique_ptr<Timer> client_check_timer_;
+  std::unique_ptr<Timer> client_check_timer_;  // Null if no process of this host owns the files.
+  std::unique_ptr<Timer> close_timer_;         // Only after the end of the stream.
   std::map<uint64_t, std::pair<std::function<void()>, std::unique_ptr<Timer>>> barriers_;
   uint64_t last_barrier_id_ = 0;
 };

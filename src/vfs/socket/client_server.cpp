@@ -48,7 +48,7 @@ class SocketServer final : public ClientServer {
   }
 
  private:
-  // An idle client claims its temporary groups only at its next call.
+  // An idle client claims its files and temporary groups only at its next call.
   void remove_abandoned_groups() {
     std::erase_if(context_.unclaimed_groups, [this](const auto& group) {
       // After a takeover, a PID may be one of the other host.
@@ -58,7 +58,9 @@ class SocketServer final : public ClientServer {
       context_.file_system.remove_directory(group.first);
       return true;
     });
-    if (!context_.unclaimed_groups.empty())
+    for (const uint64_t key : context_.clients.take_exited_clients())
+      context_.file_system.close_unclaimed_groups(key);
+    if (!context_.unclaimed_groups.empty() || context_.clients.has_inherited_clients())
       owner_check_timer_->set_expiry(Clock::now() + kOwnerCheckInterval);
   }
 

@@ -16,6 +16,7 @@ class CredentialRegistry {
  public:
   explicit CredentialRegistry(std::shared_ptr<StateJournal> journal);
 
+  bool has_credential(uint64_t id) const { return records_.contains(id); }
   // Idempotent. Returns the error of `check_credential`.
   Status add_credential(const CredentialInfo& credential);
   void revoke_credential(const CredentialInfo& credential);

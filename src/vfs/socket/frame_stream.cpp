@@ -77,6 +77,11 @@ void FrameStream::configure_client(bool has_same_clock, bool is_mount) {
 
 void FrameStream::handle_input() {
   if (receive_input()) return update_interest();
+  watch_.reset();
+  retry_timer_->set_expiry(kNever);
+  progress_timers_.clear();
+  output_.clear();
+  output_memory_.force_size(0);
   std::exchange(on_closed_, nullptr)();
 }
 
@@ -206,6 +211,7 @@ void FrameStream::send_response(client_protocol::CallId id, std::string frame, c
 }
 
 void FrameStream::queue_frame(std::string frame, const ChunkedContent& payload, FileDescriptor attachment) {
+  if (is_closed()) return;
   const TimePoint send_time = Clock::now();
   std::memcpy(&frame[offsetof(ResponseHeader, send_time)], &send_time, sizeof send_time);
   const uint64_t storage_bytes = frame.size() + std::min(payload.size(), kPayloadSliceBytes);

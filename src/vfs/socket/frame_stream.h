@@ -34,7 +34,7 @@ struct ClientCall {
 class FrameStream {
  public:
   // `on_request` gets a request's body, or the error of the budget or deadline that refused it, and must not
-  // destroy the stream. `on_closed` must destroy it.
+  // destroy the stream. `on_closed` may destroy it, and otherwise the stream discards all responses.
   FrameStream(EventLoop& loop, FileDescriptor socket, std::shared_ptr<RequestAdmission> admission,
               std::function<void(const ClientCall&, Result<std::string_view>)> on_request,
               std::function<void()> on_closed);
@@ -54,6 +54,7 @@ class FrameStream {
   void ignore_requests() { is_ignoring_requests_ = true; }
   // Whether the start of a call has arrived, but the call has not run.
   bool has_unfinished_request() const;
+  bool is_closed() const { return !watch_; }
   // Returns the process that sent the latest request, or 0 if it is unknown.
   pid_t get_sender_pid() const { return sender_pid_; }
 

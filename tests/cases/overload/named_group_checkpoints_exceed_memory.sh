@@ -4,7 +4,6 @@
 # groups are all accepted, and the front end grows to about 500 MiB, beside the journal's copy in a memfd. With
 # trigger=0 the ranks are placed in blocks.
 # timeout: 180
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 python3 - "$trigger" << 'END'
@@ -23,4 +22,4 @@ for ((index = 0; index < 200; index++)); do
   tgfs write "groups/group$index/select" 'jobs/sim/@all:timeout=30s' > /dev/null || break
 done
 echo "accepted groups: $index"
-check_known_issue expect_at_most 'memory of the front end in MiB' 256 "$(get_memory_mib "$front_end_pid" VmRSS)"
+expect_at_most 'memory of the front end in MiB' 256 "$(get_memory_mib "$front_end_pid" VmRSS)"

@@ -4,7 +4,6 @@
 # The connection is replaced, and files stay open. Both descriptors give ESTALE, and the bytes of the group's successful
 # write are discarded. With trigger=0 the address names only the primary.
 # user: root
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 use_mock_ssh same_host
@@ -22,7 +21,7 @@ chmod +x client_ssh
 address=ssh://primary
 if ((trigger)); then address=ssh://primary,backup; fi
 TGFS_SSH_COMMAND=$PWD/client_ssh run_tgfs --connect "$address" mount mnt
-check_known_issue expect_status 0
+expect_status 0
 cat > client.py << 'END'
 import os, signal, time
 descriptors = {
@@ -41,4 +40,4 @@ for name, descriptor in descriptors.items():
         print(name, error)
 END
 run_command python3 client.py
-check_known_issue expect_equal "log and settings after <$output>" 'one two, one two' "$(xargs < data/log), $(xargs < data/settings)"
+expect_equal "log and settings after <$output>" 'one two, one two' "$(xargs < data/log), $(xargs < data/settings)"

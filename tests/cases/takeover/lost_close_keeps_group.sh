@@ -1,7 +1,6 @@
 #!/bin/bash
 # A client's death closes its files and releases its groups. A client with an open group is idle during a replacement of
 # the front end, and is then killed. The group stays for an hour.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 
@@ -16,4 +15,4 @@ wait_until test -e ready
 wait_until tgfs status
 kill -KILL "$client_pid"
 has_no_groups() { tgfs status --format json | grep -Eq '"open_groups": *0\b'; }
-poll_until 20 has_no_groups || check_known_issue fail_case 'the group of a killed client is still open after 20 s'
+poll_until 20 has_no_groups || fail_case 'the group of a killed client is still open after 20 s'

@@ -4,7 +4,6 @@
 # client's death, and has the standby close its files and temporary groups too.
 # user: root
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/front_end_hosts.sh"
 trigger=1
@@ -45,4 +44,4 @@ wait_until has_counter standby nodes_up 4
 touch continue
 wait "$client_pid" || true
 run_command cat client.log
-check_known_issue expect_output '^resume: complete'
+expect_output '^resume: complete'

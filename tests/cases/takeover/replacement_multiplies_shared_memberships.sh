@@ -4,7 +4,6 @@
 # successor restores a table for each group, exceeds its budget, and then refuses every connection with ENOMEM, so no
 # client can resume the job or remove a group. Further replacements restore the same state. With trigger=0 there are two
 # groups.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 python3 - << 'END'
@@ -24,12 +23,12 @@ for ((index = 0; index < group_count; index++)); do
   tgfs write "groups/group$index/select" 'jobs/sim/@all:timeout=30s'
 done
 run_tgfs write groups/group0/@all:timeout=30s/ctl stop
-check_known_issue expect_status 0
+expect_status 0
 front_end_pid=$(get_daemon_pid front_end)
 echo "memory before the crash: $(get_memory_mib "$front_end_pid" VmRSS) MiB"
 kill -KILL "$front_end_pid"
 try_resume() { run_tgfs write jobs/sim/@all:timeout=30s/ctl resume; ((exit_status == 0)) || { sleep 2; false; }; }
-poll_until 15 try_resume || check_known_issue fail_case "resume fails 15 s after the replacement of the front end: $output"
+poll_until 15 try_resume || fail_case "resume fails 15 s after the replacement of the front end: $output"
 run_tgfs read groups/group1/@all:filter=count:timeout=30s/status
-check_known_issue expect_output '^complete: 512000 '
-check_known_issue expect_at_most 'memory in MiB' 256 "$(get_memory_mib "$(get_daemon_pid front_end)" VmRSS)"
+expect_output '^complete: 512000 '
+expect_at_most 'memory in MiB' 256 "$(get_memory_mib "$(get_daemon_pid front_end)" VmRSS)"

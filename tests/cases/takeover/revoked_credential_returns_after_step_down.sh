@@ -4,7 +4,6 @@
 # returned, the guest still stops ranks.
 # user: root
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/front_end_hosts.sh"
 trigger=1
@@ -23,4 +22,4 @@ connect_host primary
 ((!trigger)) || wait_until has_counter primary takeovers 1
 sleep 2
 run_tgfs --connect guest.tgfs write jobs/sim/@all/ctl stop
-check_known_issue expect_status 1
+expect_status 1

@@ -3,7 +3,6 @@
 # replaced. An idle descriptor for appends to exported files then fails for good.
 # user: root
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/front_end_hosts.sh"
 trigger=1
@@ -25,4 +24,4 @@ END
 standby_pid=$(list_front_end_pids 10.0.0.2 | tail -1)
 ((trigger)) || standby_pid=
 run_command ./on_standby python3 client.py $standby_pid
-check_known_issue expect_equal "lines of sim0 after <$(tail -1 <<< "$output")>" 'first second' "$(xargs < data/sim0/log)"
+expect_equal "lines of sim0 after <$(tail -1 <<< "$output")>" 'first second' "$(xargs < data/sim0/log)"

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "protocol/front_end/checkpoint_format.h"
 #include "vfs/namespace/groups_subtree.h"
 #include "vfs/namespace/select_file.h"
 
@@ -71,7 +72,7 @@ class FakeGroupService final : public GroupService {
   }
   Report render_unknown_report(GroupHandle) override { return {.content = Chunks{make_bytes("unknown")}}; }
   uint32_t resume_lineage(std::shared_ptr<StateJournal>) override { return 1; }
-  std::string save_group(GroupHandle) override { return "group"; }
+  std::string save_group(GroupHandle) override { return encode_value(CheckpointParts{"group"}); }
   Result<GroupHandle> restore_group(std::string_view, const GroupOptions&) override { return add_handle(); }
   void allow_restore(GroupHandle) override {}
   void set_client_key(GroupHandle, uint64_t) override {}
