@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "base/common/codec.h"
+#include "base/common/daemon_info.h"
 
 namespace tgfs {
 
@@ -26,8 +26,10 @@ struct ShutdownReport {
   std::string unconfirmed_nodes;
   std::string unresolved_nodes;
   std::vector<std::string> unresolved_paths;  // Of the processes whose stop may be another program's.
+  std::vector<DaemonIdentity> removed_nodes;  // Those that had joined.
+  std::string standby_address;                // Empty without a standby.
 
-  TGFS_FIELDS(unconfirmed_nodes, unresolved_nodes, unresolved_paths)
+  TGFS_FIELDS(unconfirmed_nodes, unresolved_nodes, unresolved_paths, removed_nodes, standby_address)
 };
 
 }  // namespace tgfs

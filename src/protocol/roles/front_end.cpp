@@ -90,6 +90,8 @@ class FrontEndMachine final : public FrontEnd {
                               coordinator_.get_roster().count_daemons(role, health));
     }
     counters.emplace_back("standbys", replicator_.has_standby() ? 1 : 0);
+    counters.emplace_back("standbys_down",
+                          replicator_.has_standby() || replicator_.get_peer_address().empty() ? 0 : 1);
     counters.emplace_back("takeovers", get_term());
     std::ranges::move(coordinator_.get_counters(), std::back_inserter(counters));
     std::ranges::move(groups_.get_counters(), std::back_inserter(counters));
@@ -114,8 +116,13 @@ class FrontEndMachine final : public FrontEnd {
         }
       }
       const Roster& roster = coordinator_.get_roster();
+      std::vector<DaemonIdentity> removed_nodes;
+      for (const RosterEntry& entry : roster.get_entries()) {
+        if (entry.is_removed && entry.identity.role == Role::kNode && entry.identity.incarnation != 0)
+          removed_nodes.push_back(entry.identity);
+      }
       on_done(ShutdownReport{roster.format_names(unconfirmed_nodes), roster.format_names(unresolved_nodes),
-                             std::move(paths)});
+                             std::move(paths), std::move(removed_nodes), replicator_.get_peer_address()});
     };
     coordinator_.start_exchange({.operation_number = coordinator_.begin_operation(),
                                  .body = ShutdownOperation{stop_policy},

@@ -24,6 +24,7 @@ class Replicator final : public StateJournal {
   // Whether the saved roster names another front end, which may have the journal that this one lacks. The
   // first event must then be `step_down`, because a heartbeat would make the nodes release all groups.
   bool lacks_journal() const { return !has_history() && !get_peer_address().empty(); }
+  std::string get_peer_address() const;
   // Whether that is so, or a daemon or a standby may be about to show it.
   bool may_lack_journal() const {
     return lacks_journal() || (!has_history() && coordinator_.get_roster().is_awaiting_lost_daemons());
@@ -75,7 +76,6 @@ class Replicator final : public StateJournal {
   };
 
   bool has_history() const { return marker_.history_id != 0; }
-  std::string get_peer_address() const;
   // Returns whether the front end has stepped down.
   bool check_other_front_end(const ContactReport& report);
   // Whether a front end or standby of `history_id` can have this one's session. A later session can have the

@@ -14,6 +14,7 @@
 #include "runtime/anchor/protocol.h"
 #include "runtime/session/job_signals.h"
 #include "tgfs/command/command.h"
+#include "tgfs/launch/container_memory.h"
 #include "tgfs/launch/daemon_start.h"
 #include "tgfs/launch/front_end_agent.h"
 #include "tgfs/launch/interruption.h"
@@ -98,6 +99,11 @@ std::vector<std::string> exchange_relays(bool has_relay, const std::vector<std::
 Status start_daemons(AgentRequest request) {
   const TimePoint deadline = Clock::now() + request.timeout;
   std::ignore = adopt_previous_stops(request);  // `down` tries again.
+  std::string warning = explain_ptrace_restriction();
+  if (request.remote.allocation.scheduler == Scheduler::kKubernetes) {
+    limit_memory_budget(request.relay_arguments);
+    if (const std::string text = limit_memory_budget(request.node_arguments); warning.empty()) warning = text;
+  }
   std::optional<StartingDaemon> relay;
   std::vector<std::string> join_relays;
   if (std::ranges::count(request.relay_hosts, request.host) != 0) {
@@ -125,7 +131,7 @@ Status start_daemons(AgentRequest request) {
                 .error = address ? "" : explain_start_error(address.error()),
                 .was_reached = true,
                 .has_relay = relay && relay_address,
-                .warning = explain_ptrace_restriction(),
+                .warning = warning,
                 .host_id = node && address ? get_host_id(request.remote, *address) : ""});
   return {};
 }

@@ -4,6 +4,7 @@
 #include "client/admin_client.h"
 #include "runtime/session/mount_table.h"
 #include "runtime/session/private_file.h"
+#include "tgfs/launch/container_memory.h"
 #include "tgfs/launch/daemon_start.h"
 #include "tgfs/launch/health.h"
 #include "tgfs/launch/launch_record.h"
@@ -94,6 +95,7 @@ Result<HostReport> start_requested_front_end(const AgentRequest& request, const 
   const bool is_new = get_session_tag(*session) != request.session_tag;
   if (const Status prepared = prepare_directory(*session, request); !prepared) return forward_error(prepared);
   std::vector<std::string> arguments = request.front_end->arguments;
+  if (request.remote.allocation.scheduler == Scheduler::kKubernetes) limit_memory_budget(arguments);
   arguments.push_back("--session=" + session->get_path());
   if (const auto plan = load_launch_record(*session).plan; plan && !plan->mount_point.empty())
     arguments.push_back("--mount=" + plan->mount_point);

@@ -26,6 +26,10 @@ bool has_standby(const Counters& counters) {
   return std::ranges::count(counters, Counters::value_type{"standbys", 1}) > 0;
 }
 
+bool has_lost_standby(const Counters& counters) {
+  return std::ranges::count(counters, Counters::value_type{"standbys_down", 1}) > 0;
+}
+
 std::string format_messages(const MessagesByName& messages) {
   std::map<std::string, std::vector<std::string>> names_by_message;
   for (const auto& [name, message] : messages) names_by_message[message].push_back(name);

@@ -28,6 +28,8 @@ struct HealthCounts {
 
 HealthCounts get_health_counts(const Counters& counters, Role role);
 bool has_standby(const Counters& counters);
+// Whether the front end has had a standby that nobody has removed, and that cannot take over.
+bool has_lost_standby(const Counters& counters);
 
 // The `stall_timeout` for daemons on the front end's host.
 inline constexpr Duration kLocalStallTimeout = std::chrono::seconds(30);

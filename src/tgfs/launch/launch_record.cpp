@@ -11,6 +11,12 @@ constexpr std::string_view kRecordHeader = "tgfs launch 2\n";
 
 }  // namespace
 
+void Remnant::add_removed_daemon(const DaemonIdentity& daemon) {
+  is_unconfirmed = is_removed = daemon.role == Role::kNode;
+  // Without its host, `tgfs down` only sends it an exit, and never kills it.
+  if (daemon.incarnation != 0) daemons.emplace_back(daemon).host.clear();
+}
+
 void RemnantTable::encode(ByteWriter& writer) const { writer.write(static_cast<const map&>(*this)); }
 
 void RemnantTable::decode(ByteReader& reader) {

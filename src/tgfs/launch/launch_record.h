@@ -10,14 +10,13 @@
 
 #include "base/common/daemon_info.h"
 #include "base/common/stop_policy.h"
+#include "protocol/overlay/roster.h"
 #include "tgfs/launch/launch_plan.h"
 
 namespace tgfs {
 
 // Stands for the nodes of a session whose roster is not available.
 inline constexpr const char* kUnknownNodes = "unknown_nodes";
-// Stands for the front end that does not serve.
-inline constexpr const char* kOtherFrontEnd = "standby";
 
 // What may remain of a daemon, and on the host of that name, after the front end has ended its tree.
 struct Remnant {
@@ -26,6 +25,9 @@ struct Remnant {
   bool is_unresolved = false;           // The node has confirmed, but `down --resume` has work there.
   bool is_removed = false;              // The user has given the node up, so it does not keep the session.
   std::vector<DaemonIdentity> daemons;  // The incarnations that may still run.
+
+  // A removed daemon cannot confirm the shutdown, and may have stopped processes before it became silent.
+  void add_removed_daemon(const DaemonIdentity& daemon);
 
   TGFS_FIELDS(needs_login, is_unconfirmed, is_unresolved, is_removed, daemons)
 };

@@ -29,10 +29,10 @@ Status remove_other_front_end(const SessionDirectory& session) {
   if (!client && !is_planned) return forward_error(client);
   const Result<Counters> counters =
       client.and_then([&](AdminClient& value) { return value.get_counters(kProbeTimeout); });
-  if (counters && has_standby(*counters)) return make_error(EBUSY, "{} is up", kOtherFrontEnd);
+  if (counters && has_standby(*counters)) return make_error(EBUSY, "{} is up", kStandbyName);
   Status status = counters || record.shutdown ? Status() : session.save_state(SavedState::kPeerRemoval, "");
   if (status && client) {
-    status = client->remove_daemons(kOtherFrontEnd);
+    status = client->remove_daemons(kStandbyName);
     session.remove_state(SavedState::kPeerRemoval);
   }
   if (!is_planned || (!status && status.error().code != ENOENT)) return status;
@@ -47,8 +47,7 @@ Status remove_daemons(const SessionDirectory& session, const std::string& names)
   if (Status status = check_same_release(session); !status) return status;
   const LaunchRecord previous_record = load_launch_record(session);
   const HostList hosts = previous_record.plan.value_or(LaunchPlan{}).hosts;
-  if (names == kOtherFrontEnd && std::ranges::count(hosts, names) == 0)
-    return remove_other_front_end(session);
+  if (names == kStandbyName && std::ranges::count(hosts, names) == 0) return remove_other_front_end(session);
   Result<AdminClient> client = AdminClient::connect(session.get_path());
   if (!client && !previous_record.shutdown) return forward_error(client);
   if (!client) return remove_unconfirmed_nodes(session, previous_record, *removed_names);
@@ -60,11 +59,7 @@ Status remove_daemons(const SessionDirectory& session, const std::string& names)
     if (daemon.role == Role::kFrontEnd || !removed_names->contains(daemon.name) ||
         (daemon.incarnation == 0 && !record.remnants.contains(daemon.name)))
       continue;
-    // It cannot confirm the shutdown, and may have stopped processes before it became silent.
-    Remnant& remnant = record.remnants[daemon.name];
-    remnant.is_unconfirmed = remnant.is_removed = daemon.role == Role::kNode;
-    // Without its host, `tgfs down` only sends it an exit, and never kills it.
-    if (daemon.incarnation != 0) remnant.daemons.emplace_back(daemon).host.clear();
+    record.remnants[daemon.name].add_removed_daemon(daemon);
   }
   // The record is saved first, so that no interruption loses a daemon. One that is still on the roster does
   // not count as removed.

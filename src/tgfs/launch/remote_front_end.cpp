@@ -176,7 +176,7 @@ Result<MessagesByName> start_standby(const SessionDirectory& session, const Laun
   const Result<std::string> started = launch_front_end(session, plan, index, front_end, request);
   if (started) return {};
   if (!is_host_failure(started.error())) return forward_error(started);
-  return MessagesByName{{kOtherFrontEnd, started.error().message}};
+  return MessagesByName{{kStandbyName, started.error().message}};
 }
 
 Result<std::string> start_as_standby(const SessionDirectory& session, const LaunchPlan& plan,
@@ -207,7 +207,7 @@ Result<MessagesByName> restore_from_standby(const SessionDirectory& session, con
                           {.key_text = format_key(*mask), .timeout = plan.timeout, .front_end = request});
   if (!report) return forward_error(report);
   if (!report->was_reached)
-    return MessagesByName{{kOtherFrontEnd, format_start_error(plan.standby_host, report->error)}};
+    return MessagesByName{{kStandbyName, format_start_error(plan.standby_host, report->error)}};
   if (report->record.empty()) return {};
   const LaunchRecord record = decode_launch_record(report->record);
   const Result<std::string> key = apply_one_time_mask(report->masked_key, format_key(*mask));

@@ -35,7 +35,7 @@ Result<ExitStatus> run_down(const CommandContext& context, StopPolicy stop_polic
   if (!outcome->unreached_front_ends.empty() && session->has_state(SavedState::kLaunchRecord)) {
     print_diagnostic(
         fmt::format("run `tgfs down` again when {} is reachable, or give it up with `tgfs remove {}`",
-                    outcome->unreached_front_ends, kOtherFrontEnd));
+                    outcome->unreached_front_ends, kStandbyName));
   }
   const bool is_resolved = outcome->unresolved_paths.empty() && outcome->unresolved_nodes.empty();
   if (!is_resolved) print_diagnostic(explain_unresolved_stops(*outcome));

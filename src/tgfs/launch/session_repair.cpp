@@ -63,24 +63,25 @@ Result<MessagesByName> restart_standby(const SessionDirectory& session, const La
   };
   if (process::wait_until(kStandbyTimeout, [&] { return client.get_counters().map(is_settled) == true; }))
     return {};
-  return MessagesByName{{kOtherFrontEnd, "runs, but has no contact with the front end"}};
+  return MessagesByName{{kStandbyName, "has no contact with the front end"}};
 }
 
 }  // namespace
 
-std::vector<MissingDaemon> find_missing_daemons(const SessionDirectory& session, const Counters& counters) {
+std::vector<MissingDaemon> find_missing_daemons(const Result<SessionDirectory>& session,
+                                                const Counters& counters) {
   std::vector<MissingDaemon> daemons;
-  const LaunchRecord record = load_launch_record(session);
-  if (record.plan && !record.plan->standby_host.empty() && !record.is_standby_removed &&
-      !has_standby(counters)) {
+  const LaunchRecord record = session.map(load_launch_record).value_or(LaunchRecord{});
+  const std::string planned_host = record.plan && !record.is_standby_removed ? record.plan->standby_host : "";
+  if (has_lost_standby(counters) || (!planned_host.empty() && !has_standby(counters))) {
     const std::optional<RemoteFrontEnd> peer = record.find_peer();
     daemons.push_back(
-        {kOtherFrontEnd, "front_end", peer ? peer->host : record.plan->standby_host,
-         fmt::format("no front end can take over; start it with `tgfs up`, or give it up with `tgfs "
-                     "remove {}`",
-                     kOtherFrontEnd)});
+        {kStandbyName, "front_end", peer ? peer->host : planned_host,
+         fmt::format("no front end can take over; start it again{}, or give it up with `tgfs remove {}`",
+                     planned_host.empty() ? "" : " with `tgfs up`", kStandbyName)});
   }
-  for (const std::string& mount_point : list_crashed_mounts(session)) {
+  if (!session) return daemons;
+  for (const std::string& mount_point : list_crashed_mounts(*session)) {
     daemons.push_back({"mount", "mount", get_host_name(),
                        fmt::format("the process of {} has crashed; replace it with `tgfs up`", mount_point),
                        mount_point});

@@ -17,8 +17,9 @@ struct MissingDaemon {
   std::string mount_point;  // Empty for the standby.
 };
 
-// `counters` are those of the session's front end.
-std::vector<MissingDaemon> find_missing_daemons(const SessionDirectory& session, const Counters& counters);
+// `counters` are those of the session's front end. A remote client has no `session`.
+std::vector<MissingDaemon> find_missing_daemons(const Result<SessionDirectory>& session,
+                                                const Counters& counters);
 // Whether a session that has a process in this directory lacks a daemon. A paused front end shows none,
 // unless it is on another host.
 bool has_missing_daemons(const SessionDirectory& session);

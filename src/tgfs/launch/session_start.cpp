@@ -86,15 +86,18 @@ Status create_session(const SessionDirectory& session, const StartRequest& reque
   record.plan = request.plan;
   record.own_host = get_host_name();
   const std::string previous_id = session.load_session_id();
+  // Such a directory was a standby's, or has lost its record, so that session may go on elsewhere.
+  const bool may_be_running = session.has_state(SavedState::kAddress);
+  if (Status ended = may_be_running ? end_session_processes(previous_id) : Status(); !ended) return ended;
   // The daemons of `tgfs sim join` become part of the session.
   const Result<std::string> session_id =
       has_session_processes(previous_id) ? previous_id : generate_session_id();
   if (!session_id) return forward_error(session_id);
   record.session_id = *session_id;
-  if (previous_id != *session_id) record.previous_session_id = previous_id;
+  if (previous_id != *session_id && !may_be_running) record.previous_session_id = previous_id;
   Status status = previous_id.empty() ? session.save_session_id(*session_id) : Status();
   if (status) status = save_launch_record(session, record);
-  if (status && !record.previous_session_id.empty()) {
+  if (status && !previous_id.empty() && previous_id != *session_id) {
     status = session.save_session_id(*session_id).and_then([&] {
       return adopt_tagged_stops(previous_id, *session_id);
     });
@@ -188,7 +191,7 @@ Result<ExitStatus> complete_session(const SessionDirectory& session, const Launc
     return make_error(EHOSTUNREACH, "no node server is up:{}", format_messages(failures));
   }
   Result<MessagesByName> missing =
-      failures.contains(kOtherFrontEnd) ? MessagesByName() : start_missing_daemons(session, plan);
+      failures.contains(kStandbyName) ? MessagesByName() : start_missing_daemons(session, plan);
   if (!missing) return forward_error(missing);
   failures.merge(*missing);
   std::string summary = fmt::format("{} session {}: {} of {} nodes up", event, session.get_path(),
@@ -196,7 +199,7 @@ Result<ExitStatus> complete_session(const SessionDirectory& session, const Launc
   if (!plan.mount_point.empty()) summary += ", mounted on " + plan.mount_point;
   for (const RemoteFrontEnd& front_end : load_launch_record(session).front_ends) {
     const bool is_standby = front_end.host == plan.standby_host;
-    if (!front_end.address.empty() && !(is_standby && failures.contains(kOtherFrontEnd)))
+    if (!front_end.address.empty() && !(is_standby && failures.contains(kStandbyName)))
       summary += fmt::format("\n{}: {}:{}", is_standby ? "standby" : "front_end", front_end.host,
                              front_end.directory);
   }
@@ -308,7 +311,7 @@ Result<ExitStatus> recover_session(const SessionDirectory& session, LaunchPlan p
     std::ignore = session.save_state(SavedState::kMountPoint, saved_mount_point);
   const std::string remedy =
       has_peer && status.error().code == ETIMEDOUT
-          ? fmt::format("; if the other front end's host is gone, first run `tgfs remove {}`", kOtherFrontEnd)
+          ? fmt::format("; if the other front end's host is gone, first run `tgfs remove {}`", kStandbyName)
           : "";
   return make_error(status.error().code,
                     "{}\nthe session in {} is kept; continue it with `tgfs up`, or end it with `tgfs down`{}",

@@ -162,30 +162,39 @@ class SessionShutdown {
     if (!client) return forward_error(client);
     auto daemons = client->get_topology(probe_timeout);
     if (!daemons) return forward_error(daemons);
-    Names absent_hosts(record_.started_hosts.begin(), record_.started_hosts.end());
+    const Names started_hosts(record_.started_hosts.begin(), record_.started_hosts.end());
     for (const DaemonStatus& status : *daemons) {
       // The roster is an older copy, or has replaced a lost one.
       const std::string& name = status.identity.name;
-      if ((absent_hosts.erase(name) > 0 || name == kUnknownNodes) && !has_joined(status))
+      if (!has_joined(status) && (started_hosts.contains(name) || name == kUnknownNodes))
         remnants_[name].is_unconfirmed = true;
     }
-    // `tgfs remove` has run on the other front end's host.
-    for (const std::string& host : absent_hosts)
-      remnants_[host].is_unconfirmed = remnants_[host].is_removed = true;
     const std::string serving_address = daemons->front().identity.address;
     std::erase_if(*daemons, std::not_fn(has_joined));
     if (should_wait)
       std::ignore = wait_until_up(*client, daemons->size(), {.stall_timeout = kReattachTimeout});
 
-    const bool had_standby =
-        record_.find_peer() && client->get_counters(probe_timeout).map(has_standby) == true;
+    const bool had_standby = client->get_counters(probe_timeout).map(has_standby) == true;
     const Result<ShutdownReport> report = client->shut_down(stop_policy_, kShutdownTimeout);
     if (!report) return forward_error(report);
     const Result<NameSet> unconfirmed = NameSet::parse(report->unconfirmed_nodes);
     const Result<NameSet> unresolved = NameSet::parse(report->unresolved_nodes);
     unresolved_paths_ = report->unresolved_paths;
     confirmed_address_ = serving_address;
-    was_standby_dismissed_ = had_standby;
+    was_standby_dismissed_ = had_standby && record_.find_peer();
+    // No login leads to a standby that was started by hand.
+    if (record_.front_ends.empty() && !plan_.has_remote_front_end() && !report->standby_address.empty() &&
+        report->standby_address != session_.load_state(SavedState::kAddress) &&
+        !wait_until_port_closes(report->standby_address, kProbeTimeout)) {
+      print_diagnostic(fmt::format("the front end at {} may remain; run `tgfs down` on its host",
+                                   report->standby_address));
+      unreached_daemons_.insert(kStandbyName);
+    }
+    // `tgfs remove` may have run on the other front end's host.
+    for (const DaemonIdentity& daemon : report->removed_nodes) {
+      if (!remnants_.contains(daemon.name) && std::ranges::count(record_.aliases, daemon.name) == 0)
+        remnants_[daemon.name].add_removed_daemon(daemon);
+    }
     // A node server that has confirmed exits by itself, so a login only waits for that.
     const bool is_login_cheap = plan_.has_launcher() && plan_.remote.launcher_command.empty();
     for (const DaemonStatus& status : *daemons) {
@@ -238,7 +247,12 @@ class SessionShutdown {
     const bool is_roster_lost = !has_roster(session_, plan_);
     if (is_roster_lost && !has_saved_address()) return {};
     if (is_roster_lost && plan_.has_launcher()) return make_error(ENOENT, "its roster is lost");
-    if (is_roster_lost && plan_.hosts.empty() && !session_.has_state(SavedState::kRoster)) return {};
+    if (is_roster_lost && plan_.hosts.empty() && !session_.has_state(SavedState::kRoster)) {
+      // A standby keeps no roster, and its session may go on.
+      if (!record_.plan && !session_.has_state(SavedState::kEpoch))
+        remnants_[kUnknownNodes] = {.is_unconfirmed = true, .is_removed = true};
+      return {};
+    }
     LaunchPlan plan = plan_;
     plan.mount_point.clear();
     // If a standby has taken over, the supervisor forwards this command to it.

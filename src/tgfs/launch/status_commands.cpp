@@ -89,13 +89,13 @@ Result<SessionStatus> query_status(const CommandContext& context, Duration wait_
   if (!counters) return forward_error(counters);
 
   std::erase_if(*topology, [](const DaemonStatus& daemon) { return daemon.health == Health::kUp; });
-  const auto missing_daemons =
-      session ? find_missing_daemons(*session, *counters) : std::vector<MissingDaemon>();
+  const std::vector<MissingDaemon> missing_daemons = find_missing_daemons(session, *counters);
   const char* const health = topology->empty() && missing_daemons.empty() ? "healthy" : "degraded";
   if (!session) {
     return SessionStatus{{{"status", health}, {"session", resolve_session_path(context.session_directory)}},
                          *topology,
-                         *counters};
+                         *counters,
+                         missing_daemons};
   }
   const std::string address = session->load_state(SavedState::kAddress).value_or("");
   const LaunchRecord record = load_launch_record(*session);

@@ -13,7 +13,8 @@ start_primary
 wait_until has_counter primary nodes_up 4
 start_standby
 ((!trigger)) || disconnect_host standby
-./on_primary tgfs down
+run_command ./on_primary tgfs down
+expect_status $((trigger ? 3 : 0))
 has_no_process() { ! pgrep -f -- "$1" > /dev/null; }
 wait_until has_no_process '--role simulation|--listen 10.0.0.1:'
 

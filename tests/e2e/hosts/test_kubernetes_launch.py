@@ -160,6 +160,22 @@ def test_pods_that_share_the_processes_of_their_host_count_once(cluster):
     assert cluster.get_responding_nodes() == {"n1"}
 
 
+def test_daemons_in_a_container_near_its_memory_limit_get_a_lower_budget(cluster):
+    cluster.set_pods(make_pod("n1"), make_pod("n01"))
+    cluster.run_in_root(
+        "n1",
+        f"mkdir -p sys/fs/cgroup && cd sys/fs/cgroup && echo {1000 << 20} >memory.max"
+        f" && printf 'anon {700 << 20}\\nfile {300 << 20}\\nshmem {100 << 20}\\n' >memory.stat",
+    )
+    try:
+        assert "n1: the container is near its memory limit" in cluster.start_session().stderr
+    finally:
+        cluster.run_in_root("n1", "rm -r sys/fs/cgroup")
+    for host, expected_count in (("n1", 3), ("n01", 0)):  # The supervisor, the front end and the node server.
+        lines = cluster.run_in_root(host, "pgrep -ax tgfsd").splitlines()
+        assert sum("--memory-budget=50" in line for line in lines) == expected_count
+
+
 GPU_CONTAINER = {"name": "trainer", "resources": {"limits": {"nvidia.com/gpu": "8"}}}
 PLAIN_CONTAINERS = [{"name": "proxy"}, {"name": "trainer"}]
 
