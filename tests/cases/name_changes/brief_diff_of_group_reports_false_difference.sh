@@ -7,7 +7,7 @@
 trigger=1
 mkdir -p hosts/sim{0,1}
 echo 'threads = 8' | tee hosts/sim{0,1}/app.conf > /dev/null
-start_mounted_session --simulate 2 --export "etc=hosts/{node}$( ((trigger)) && echo :rw || true)"
+start_mounted_session --simulate 2 --export "etc=hosts/{node}$( ((trigger)) && echo :rw)"
 cp mnt/nodes/@all/files/etc/app.conf saved
 cmp mnt/nodes/@all/files/etc/app.conf saved
 run_command diff -q mnt/nodes/@all/files/etc/app.conf saved
