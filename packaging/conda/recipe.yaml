@@ -2,7 +2,7 @@
 #   rattler-build build --recipe packaging/conda --output-dir build-conda
 package:
   name: tgfs
-  version: 0.5.0
+  version: 0.6.0
 
 source:
   path: ../../dist

@@ -10,7 +10,7 @@
 namespace tgfs::client_protocol {
 
 // Changes whenever a message does. In every version, it is the first 8 bytes of each frame.
-inline constexpr uint64_t kVersion = 5;
+inline constexpr uint64_t kVersion = 6;
 inline constexpr uint64_t kMaxRequestBytes = uint64_t{64} << 20;
 
 // The front end ends each call before its deadline. A client waits this much longer, so that a scheduling

@@ -13,10 +13,10 @@ DIST_DIRECTORY = Path(__file__).resolve().parents[6] / "dist"
 class Tgfs(Package):  # type: ignore[misc]
     """A file system that reads and controls thousands of remote processes and files as one file."""
 
-    url = f"file://{DIST_DIRECTORY}/tgfs-0.5.0-linux-{platform.machine()}.tar.gz"
+    url = f"file://{DIST_DIRECTORY}/tgfs-0.6.0-linux-{platform.machine()}.tar.gz"
 
     license("Apache-2.0")
-    version("0.5.0")
+    version("0.6.0")
     requires("platform=linux")
 
     def install(self, spec: Any, prefix: Any) -> None:
