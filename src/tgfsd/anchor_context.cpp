@@ -72,7 +72,8 @@ bool has_same_tree(const fs::path& process, fs::path directory) {
 
 }  // namespace
 
-Status check_anchor_context(pid_t anchor_pid, std::span<const Export> exports) {
+Status check_anchor_context(pid_t anchor_pid, std::span<const Export> exports,
+                            std::span<const std::string> session_paths) {
   const fs::path process = fmt::format("/proc/{}", anchor_pid);
   struct stat status {};
   const bool has_same_group = ::stat(process.c_str(), &status) == 0 && status.st_gid == ::getegid();
@@ -84,6 +85,10 @@ Status check_anchor_context(pid_t anchor_pid, std::span<const Export> exports) {
                         status.st_gid);
     if (!has_same_mounts && !has_same_tree(process, item.directory))
       return make_error(EXDEV, "its job has other files in {}, the export '{}'", item.directory, item.name);
+  }
+  for (const std::string& path : session_paths) {
+    if (!has_same_mounts && !has_same_tree(process, fs::absolute(path)))
+      return make_error(EXDEV, "its job has other files at {}", path);
   }
   return check_release(process);
 }

@@ -11,8 +11,10 @@
 
 namespace tgfs {
 
-// Returns why the anchor cannot run this node server: it would run another release, or export other files.
-Status check_anchor_context(pid_t anchor_pid, std::span<const Export> exports);
+// Returns why the anchor cannot run this node server: it would run another release, export other files, or
+// find others at `session_paths`.
+Status check_anchor_context(pid_t anchor_pid, std::span<const Export> exports,
+                            std::span<const std::string> session_paths);
 
 // Returns `NAME=VALUE` with this process's umask and soft resource limits.
 std::string format_settings_variable();

@@ -25,14 +25,16 @@ Status check_response(const process::AnchorPeer& anchor) {
 
 }  // namespace
 
-std::optional<int> run_below_anchor(std::vector<std::string> arguments,
-                                    const std::vector<std::string>& export_options) {
+std::optional<int> run_below_anchor(std::vector<std::string> arguments, const DaemonOptions& options) {
   auto anchor = process::connect_to_anchor();
   if (anchor && anchor->pid == getppid()) apply_settings_variable();
-  const auto exports = parse_exports(export_options);
+  const auto exports = parse_exports(options.exports);
   if (!anchor || anchor->pid == getppid() || !exports) return std::nullopt;
+  std::vector<std::string> session_paths{options.join_address.empty() ? options.session_directory : "",
+                                         options.key_file};
+  std::erase_if(session_paths, [](const std::string& path) { return path.empty() || path == "-"; });
   anchor = check_response(*anchor)
-               .and_then([&] { return check_anchor_context(anchor->pid, *exports); })
+               .and_then([&] { return check_anchor_context(anchor->pid, *exports, session_paths); })
                .and_then(process::connect_to_anchor);
   if (!anchor) {
     print_error(fmt::format("running without the tracing anchor, so Yama refuses the stacks: {}",

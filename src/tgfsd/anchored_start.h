@@ -6,11 +6,12 @@
 #include <string>
 #include <vector>
 
+#include "tgfsd/options.h"
+
 namespace tgfs {
 
 // If the ranks of this host have an anchor, has it run the node server with `arguments`, and returns that
 // one's exit status. Returns nothing if this process should be the node server itself.
-std::optional<int> run_below_anchor(std::vector<std::string> arguments,
-                                    const std::vector<std::string>& export_options);
+std::optional<int> run_below_anchor(std::vector<std::string> arguments, const DaemonOptions& options);
 
 }  // namespace tgfs

@@ -147,7 +147,7 @@ int main(int argument_count, char** arguments) {
   tgfs::open_standard_streams();
   if (options->mode == tgfs::DaemonMode::kNode) {
     if (const auto exit_status =
-            tgfs::run_below_anchor({arguments + 1, arguments + argument_count}, options->exports))
+            tgfs::run_below_anchor({arguments + 1, arguments + argument_count}, *options))
       return *exit_status;
   }
   const tgfs::Status status = tgfs::run_daemon(*options);

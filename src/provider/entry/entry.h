@@ -46,8 +46,8 @@ struct JobRanks {
   bool has_unique_ranks = false;
   // Nor does a later run of the job get the name, while ranks of this one may be left on a lost node.
   bool has_unique_name = false;
-  // When its launcher, or else its first rank, started on this node, in ms since 1970. 0 if the name
-  // identifies the job.
+  // When the first rank of its launcher started on this node, in ms since 1970. 0 if the name identifies the
+  // job.
   uint64_t start_time_ms = 0;
 };
 

@@ -35,6 +35,12 @@ bool has_inode_number(const InodePointer& inode, uint64_t number) {
   return inode && inode->make_version(inode->get_status()).inode_number == number;
 }
 
+// A FUSE file system that works with paths gives the successive files of a name one file handle.
+bool is_same_inode(const InodePointer& inode, const InodePointer& other) {
+  return inode && other && inode->is_same_file(*other) &&
+         has_inode_number(inode, other->make_version(other->get_status()).inode_number);
+}
+
 // One command on one member. Each method returns the error that it can predict before it has any effect.
 class NameOperation {
  public:
@@ -94,7 +100,7 @@ class NameOperation {
   bool has_source() const {
     return location_->inode &&
            (command_.group_change_id == 0 || change_.action == NameAction::kSetPermissions ||
-            (opened_inode_ && location_->inode->is_same_file(*opened_inode_)));
+            is_same_inode(location_->inode, opened_inode_));
   }
 
   // Linux has no removal or rename on condition of an inode, so the members that share a directory take
@@ -284,7 +290,7 @@ class NameOperation {
   bool is_renamed(const LocationPointer& directory, const std::string& name) const {
     const auto has_opened_inode = [this](const LocationPointer& parent, const std::string& child_name) {
       const Result<LocationPointer> child = pin_child(parent, child_name, Blocking::kAllowed);
-      return child && (*child)->inode && (*child)->inode->is_same_file(*opened_inode_);
+      return child && is_same_inode((*child)->inode, opened_inode_);
     };
     return command_.accepts_no_work && opened_inode_ && has_opened_inode(directory, name) &&
            !has_opened_inode(location_->parent, lookup_.name);

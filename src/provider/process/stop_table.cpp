@@ -38,8 +38,9 @@ struct StoredRow {
   uint32_t sender_pid = 0;  // Has sent that signal.
   std::string path;
   uint64_t confirmation_time = 0;
+  bool had_stopped_parent = false;  // Before the first holder. That parent's stop is then not a wrapper's.
 
-  TGFS_FIELDS(phase, holders, thread_id, sender_pid, path, confirmation_time)
+  TGFS_FIELDS(phase, holders, thread_id, sender_pid, path, confirmation_time, had_stopped_parent)
 
   StopEntry get_entry() const {
     StopEntry entry{.phase = phase, .confirmation_time = TimePoint(Duration(confirmation_time))};
@@ -290,8 +291,8 @@ pid_t choose_thread(const Process& process, const StoredRow& row, const ThreadSt
 }
 
 // SIGCONT also discards the other stop signals, which may have a handler.
-Status resume_process(const Process& process, uint64_t pending_signals) {
-  return resume_with_wrappers(process).map([&] {
+Status resume_process(const Process& process, const StoredRow& row, uint64_t pending_signals) {
+  return (row.had_stopped_parent ? process.send_signal(SIGCONT) : resume_with_wrappers(process)).map([&] {
     for (const int number : {SIGTSTP, SIGTTIN, SIGTTOU}) {
       if ((pending_signals & get_signal_bit(number)) != 0) process.try_send_signal(number);
     }
@@ -387,6 +388,8 @@ Result<TableResult> apply_table_request(const Process& process, uint64_t key, co
   StoredRow row = previous_row;
   row.set_entry(result.entry);
   row.path = result.path;
+  if (previous_row.holders.empty())
+    row.had_stopped_parent = result.signal == StopSignal::kStopThread && has_stopped_parent(process);
   if (result.signal == StopSignal::kStopThread) {
     row.thread_id = result.signaled_thread_id =
         request.hit_thread_id != 0 ? request.hit_thread_id : choose_thread(process, previous_row, thread);
@@ -394,7 +397,8 @@ Result<TableResult> apply_table_request(const Process& process, uint64_t key, co
   }
   Status status;
   if (result.signal == StopSignal::kContinue && request.prepare_resume) request.prepare_resume();
-  if (result.signal == StopSignal::kContinue) status = resume_process(process, thread.shared_pending_signals);
+  if (result.signal == StopSignal::kContinue)
+    status = resume_process(process, previous_row, thread.shared_pending_signals);
   if (result.signal == StopSignal::kStopProcess) status = process.send_signal(SIGSTOP);
   if (status) status = file->save_row(row);
   if (status && copies != nullptr) copies->update_row(key, request.event.caller.session, row);

@@ -45,6 +45,13 @@ Result<std::shared_ptr<Process>> open_parent(const Process& process) {
 
 }  // namespace
 
+bool has_stopped_parent(const Process& process) {
+  const auto parent = open_parent(process);
+  return parent &&
+         read_thread_status_without_mutex(**parent, (*parent)->get_pid()).value_or(ThreadStatus()).state ==
+             'T';
+}
+
 Status resume_with_wrappers(const Process& process) {
   std::vector<std::shared_ptr<Process>> wrappers;
   for (auto parent = open_parent(process); parent && has_stopped_itself(**parent);

@@ -6,6 +6,8 @@
 
 namespace tgfs::process {
 
+bool has_stopped_parent(const Process& process);
+
 // Sends SIGCONT to the process, and to its successive parents while they rest in their own call that sent
 // SIGSTOP.
 Status resume_with_wrappers(const Process& process);

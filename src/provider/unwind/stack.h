@@ -21,6 +21,8 @@ struct Frame {
   uint64_t frame_address = 0;
   // Run-time values. Null without UnwindOptions::keeps_registers.
   std::shared_ptr<const Registers> registers;
+  // With `registers`: the frame pointer that leads to the next frame, which may be inferred. 0 if unknown.
+  uint64_t derived_frame_pointer = 0;
 };
 
 struct Stack {

@@ -122,9 +122,11 @@ class Unwinder {
     if (options_.keeps_registers) {
       Registers registers = cursor.registers;
       // A sleeping thread does not show its frame pointer, which clang uses as the base of variables.
-      if (!registers[kFramePointer] && frame.frame_address != 0 && !step->is_inferred && rules->compiled &&
-          rules->compiled->base_register == kFramePointer)
-        registers[kFramePointer] = frame.frame_address - rules->compiled->base_offset;
+      if (!registers[kFramePointer] && frame.frame_address != 0 && rules->compiled &&
+          rules->compiled->base_register == kFramePointer) {
+        frame.derived_frame_pointer = frame.frame_address - rules->compiled->base_offset;
+        if (!step->is_inferred) registers[kFramePointer] = frame.derived_frame_pointer;
+      }
       frame.registers = std::make_shared<const Registers>(registers);
     }
     if (!file || rules->is_signal_frame) {

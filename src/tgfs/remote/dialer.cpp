@@ -150,17 +150,16 @@ Result<Endpoint> create_guest_endpoint(const Credential& credential) {
 
 std::string get_gateway_version() { return fmt::format("{}/{}", TGFS_VERSION, client_protocol::kVersion); }
 
-// The user's master connection serves the first login, and each one that follows a refusal.
+// The user's master connection serves the first login, and each one that follows a failed direct login.
 Endpoint create_command_endpoint(const GatewayCommand& command) {
   const auto dial = [command, may_use_master = std::make_shared<bool>(true)](EventLoop& loop,
                                                                              const AttemptCallback& on_done) {
-    return CommandAttempt::start(
-        std::exchange(*may_use_master, false) || command.direct_arguments.empty() ? command.arguments
-                                                                                  : command.direct_arguments,
-        loop, [may_use_master, on_done](Result<Transport> transport) {
-          *may_use_master = !transport && transport.error().message.ends_with(kRefusedLoginHint);
-          on_done(std::move(transport));
-        });
+    const bool is_direct = !std::exchange(*may_use_master, false) && !command.direct_arguments.empty();
+    return CommandAttempt::start(is_direct ? command.direct_arguments : command.arguments, loop,
+                                 [may_use_master, is_direct, on_done](Result<Transport> transport) {
+                                   *may_use_master = !transport && is_direct;
+                                   on_done(std::move(transport));
+                                 });
   };
   return {command.host, dial};
 }

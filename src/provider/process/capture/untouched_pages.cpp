@@ -46,6 +46,8 @@ bool UntouchedPages::select_mapping(uint64_t address) {
   source_ = mapping_.device == 0 && mapping_.is_writable ? Source::kZeros : Source::kProcess;
   if (!is_memory_file()) return true;
   const FileDescriptor inode = find_file();
+  // A removed program has no name to open. Its pages exist, so a read allocates none.
+  if (!inode && !mapping_.is_shared) return true;
   // A container has its devices in a tmpfs.
   if (struct stat status{}; fstat(inode.get(), &status) == 0 && !S_ISREG(status.st_mode)) return true;
   source_ = Source::kFile;

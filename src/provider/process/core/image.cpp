@@ -68,9 +68,13 @@ void append_thread_notes(std::string& notes, pid_t namespace_id, const StoppedRe
 // takes the value from that frame instead.
 unwind::Registers add_unwound_registers(unwind::Registers registers, const unwind::Stack& stack) {
   for (size_t depth = 0; depth < stack.frames.size(); ++depth) {
-    const auto& values = stack.frames[stack.frames.size() - 1 - depth].registers;
+    const unwind::Frame& frame = stack.frames[stack.frames.size() - 1 - depth];
+    const auto& values = frame.registers;
     if (!values) continue;
-    if (!registers[arch::kFramePointer]) registers[arch::kFramePointer] = (*values)[arch::kFramePointer];
+    if (!registers[arch::kFramePointer]) {
+      registers[arch::kFramePointer] =
+          frame.derived_frame_pointer != 0 ? frame.derived_frame_pointer : (*values)[arch::kFramePointer];
+    }
     if (depth > 0 && !registers[arch::kReturnAddressColumn])
       registers[arch::kReturnAddressColumn] = (*values)[arch::kProgramCounter];
   }

@@ -48,13 +48,19 @@ ProcessTree::Processes list_orphans(const ProcessSnapshot& snapshot, const Proce
     }
     return false;
   };
+  // A shell with job control is the parent of a whole pipeline, and adopts no orphan.
+  const ProcessInfo* shell = &rank_info;
+  while (shell != nullptr && shell->stat.process_group_id == rank_info.stat.process_group_id)
+    shell = snapshot.tree.find_parent(*shell);
+  if (shell != nullptr && shell->kind != ProgramKind::kWrapper) shell = nullptr;
   const auto is_left_in_group = [&](const ProcessInfo* info) {
     if (info->has_claims()) return false;
     while (info->get_key() > rank_info.get_key() &&
            info->stat.process_group_id == rank_info.stat.process_group_id) {
       if (info->stat.parent_pid == 1 && rank_info.stat.parent_pid != 1) return true;
       info = snapshot.tree.find_parent(*info);
-      if (info == nullptr || info->stat.process_group_id != rank_info.stat.process_group_id) return true;
+      if (info == nullptr) return true;
+      if (info->stat.process_group_id != rank_info.stat.process_group_id) return info != shell;
     }
     return false;
   };

@@ -218,7 +218,7 @@ class RankIdentifier {
     if (memory != nullptr && memory->root_key == root.get_key() && memory->signature != process.signature &&
         !is_pinned(candidate) && !is_alive(memory->process_key)) {
       const bool is_newer = process.get_key() > memory->process_key;
-      if (memory->has_library || process.kind == ProgramKind::kWrapper || (!is_program && !is_newer))
+      if (!is_program && (memory->has_library || process.kind == ProgramKind::kWrapper || !is_newer))
         return true;
       // A script may run utilities before its program.
       if ((!is_program || memory->kind == ProgramKind::kOther) &&

@@ -58,7 +58,8 @@ void add_aliases(const ProcessTree& tree, const std::vector<const Task*>& tasks,
 }
 
 // See JobRanks::start_time_ms. The orphans of an earlier run do not count.
-uint64_t find_start_time_ms(const ProcessTree& tree, const std::vector<const Task*>& tasks, const Job& job) {
+uint64_t find_start_time_ms(const ProcessTree& tree, const std::vector<const Task*>& tasks, const Job& job,
+                            FirstRankStarts& first_starts) {
   const auto is_slurm_task = [](const Task* task) { return task->claim.launcher == Launcher::kSlurm; };
   if (job.description.has_unique_name || std::ranges::all_of(tasks, is_slurm_task)) return 0;
   double age_seconds = 0;
@@ -73,7 +74,12 @@ uint64_t find_start_time_ms(const ProcessTree& tree, const std::vector<const Tas
     const ProcessInfo* starter = task->parentage == Parentage::kLauncher ? task->launcher
                                  : has_agent                             ? tree.find_parent(*task->root)
                                                                          : nullptr;
-    const uint64_t start_ticks = (starter != nullptr ? starter : task->root)->stat.start_ticks;
+    uint64_t start_ticks = task->root->stat.start_ticks;
+    if (starter != nullptr) {
+      uint64_t& first_ticks =
+          first_starts.try_emplace({starter->get_key(), task->claim.job_name}, start_ticks).first->second;
+      start_ticks = first_ticks = std::min(first_ticks, start_ticks);
+    }
     age_seconds = std::max(age_seconds, uptime_seconds - convert_to_seconds(start_ticks));
   }
   const auto start_time = std::chrono::system_clock::now() - std::chrono::duration<double>(age_seconds);
@@ -108,7 +114,9 @@ void add_unreadable_jobs(const ProcessTree& tree, JobTable& jobs) {
 
 }  // namespace
 
-JobTable identify_jobs(const ProcessTree& tree, const JobTable& previous) {
+JobTable identify_jobs(const ProcessTree& tree, const JobTable& previous, FirstRankStarts& first_starts) {
+  std::erase_if(first_starts,
+                [&](const auto& item) { return tree.find_by_key(item.first.first) == nullptr; });
   std::vector<Task> tasks = find_tasks(tree);
   std::erase_if(tasks, [](const Task& task) { return task.is_superseded || task.root->stat.is_zombie(); });
   const std::vector<std::string> unnumbered_names = name_spawned_groups(tree, tasks);
@@ -135,7 +143,7 @@ JobTable identify_jobs(const ProcessTree& tree, const JobTable& previous) {
           return launcher == Launcher::kIntelMpi || launcher == Launcher::kFlux ||
                  launcher == Launcher::kPals;
         });
-    job->description.start_time_ms = find_start_time_ms(tree, job_tasks, *job);
+    job->description.start_time_ms = find_start_time_ms(tree, job_tasks, *job, first_starts);
     if (std::ranges::count(unnumbered_names, name) > 0) {
       job->description.absent_ranks.push_back({std::nullopt,
                                                {EAGAIN,

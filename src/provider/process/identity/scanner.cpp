@@ -40,7 +40,8 @@ SnapshotPointer ProcessScanner::get_snapshot_since(TimePoint time) {
 
 SnapshotPointer ProcessScanner::build_snapshot(const ProcessSnapshot* previous) {
   auto next = std::make_shared<ProcessSnapshot>(ProcessSnapshot{table_.build_tree()});
-  next->jobs = identify_jobs(next->tree, previous != nullptr ? previous->jobs : JobTable());
+  next->jobs =
+      identify_jobs(next->tree, previous != nullptr ? previous->jobs : JobTable(), first_rank_starts_);
   std::erase_if(next->jobs, [&](const auto& job) {
     return !slurm_job_.empty() && !job.second.slurm_job.empty() && job.second.slurm_job != slurm_job_;
   });

@@ -59,8 +59,9 @@ class ProcessScanner {
 
   const std::string slurm_job_;
   const std::function<void()> close_cached_files_;
-  std::mutex scan_mutex_;  // Guards the next two members.
+  std::mutex scan_mutex_;  // Guards the next three members.
   ProcessTable table_;
+  FirstRankStarts first_rank_starts_;
   bool has_unopened_rank_ = false;
   std::mutex snapshot_mutex_;  // Guards the members below, and is not held during a scan.
   SnapshotPointer snapshot_;

@@ -90,7 +90,7 @@ class TreeBuilder {
     std::vector<ProcessInfoPointer> info;
     for (const auto& [pid, process] : processes_)
       info.push_back(std::make_shared<const ProcessInfo>(process.info));
-    jobs_ = identify_jobs(ProcessTree(std::move(info)), jobs_);
+    jobs_ = identify_jobs(ProcessTree(std::move(info)), jobs_, first_rank_starts_);
     return jobs_;
   }
 
@@ -116,6 +116,7 @@ class TreeBuilder {
   std::map<pid_t, ModelProcess> processes_;
   std::set<pid_t> subreaper_pids_{kInitPid};
   JobTable jobs_;
+  FirstRankStarts first_rank_starts_;
   pid_t shell_pid_ = 0;
   pid_t next_pid_ = 100;
   uint64_t ticks_ = 1;
