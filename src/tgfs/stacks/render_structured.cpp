@@ -161,6 +161,7 @@ std::string render_html(const Report& report) {
          {"cause", fmt::format("{} ({})", escape_control_characters(problem.message), problem.error_name)}});
   }
   const Json data = {{"title", (report.crash ? report.crash->summary + ' ' : "") + format_title(report)},
+                     {"crash_frames", report.crash ? Json(report.crash->frames) : Json::array()},
                      {"problems", std::move(problems)},
                      {"stopped", report.rank_names.format_set(report.stopped_ranks)},
                      {"unstopped", report.rank_names.format_set(report.unstopped_ranks)},

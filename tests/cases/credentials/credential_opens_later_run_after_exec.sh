@@ -2,7 +2,6 @@
 # A script runs `torchrun A; exec torchrun B`. Bash also executes the last command of `bash -c 'torchrun A; torchrun B'`
 # in its own process, which is older than a credential for A. That credential must open nothing of B. With trigger=0 the
 # shell forks the second torchrun.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 cat > torchrun << 'END'
@@ -28,4 +27,4 @@ sleep 0.1
 tgfs write "jobs/$job/@all/ctl" kill
 wait_until has_token private
 run_tgfs --connect guest.tgfs read "$token_path"
-check_known_issue reject_output private
+reject_output private

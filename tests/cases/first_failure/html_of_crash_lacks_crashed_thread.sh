@@ -2,7 +2,6 @@
 # A worker thread of rank 1 faults in apply_boundary, while its main thread sleeps. `tgfs watch --crash` saves that
 # thread's stack, and the report shows it in HTML as it does in text, instead of only the idle main thread below the
 # crash's heading. With trigger=0 the main thread faults.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c solver -g -O1 -fno-inline -DUSES_THREAD=$trigger << 'EOF'
@@ -26,8 +25,8 @@ start_job 2 "LD_PRELOAD=${TGFS_LIBRARY%/*}/libtgfs-crash.so" ./solver
 start_session
 (sleep 4; touch should_fail) &
 run_tgfs watch --crash
-check_known_issue expect_status 6
+expect_status 6
 run_tgfs stacks --load tgfs-report.json
-check_known_issue expect_output 'apply_boundary'
+expect_output 'apply_boundary'
 tgfs stacks --load tgfs-report.json --format html > report.html
-grep -q apply_boundary report.html || check_known_issue fail_case 'expected apply_boundary in report.html'
+grep -q apply_boundary report.html || fail_case 'expected apply_boundary in report.html'

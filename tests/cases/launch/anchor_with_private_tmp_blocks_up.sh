@@ -3,7 +3,6 @@
 # job_container/tmpfs. /var/tmp stands for it. `tgfs up` outside the job, with its session directory there, must give a
 # session, at worst without the grant. With trigger=0 the job has the host's directory.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 use_mock_yama
@@ -11,6 +10,6 @@ export TGFS_SESSION=/var/tmp/session
 start_rank 0 1 unshare --mount bash -c "((!$trigger)) || mount -t tmpfs tmpfs /var/tmp; exec tgfs allow-tracing sleep 600"
 wait_until grep -qx sleep "/proc/${rank_pids[0]}/comm"
 run_tgfs up
-check_known_issue expect_status 0
+expect_status 0
 run_tgfs read jobs/job/@all/status
 expect_status 0

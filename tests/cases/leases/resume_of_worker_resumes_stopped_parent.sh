@@ -2,7 +2,6 @@
 # A rank has a worker process, and stops itself with raise(SIGSTOP) to wait for a debugger. A user then leases the
 # worker and releases it. The rank, which no command has named, stays stopped.
 # With trigger=0 the worker gets no lease.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program << 'EOF'
@@ -27,4 +26,4 @@ if ((trigger)); then
 fi
 wait_until has_states S "$worker_pid"
 sleep 1
-check_known_issue expect_equal 'state of the rank' T "$(get_states "${rank_pids[0]}")"
+expect_equal 'state of the rank' T "$(get_states "${rank_pids[0]}")"

@@ -5,7 +5,6 @@
 # mount, although their inode numbers differ. With trigger=0 all nodes use one mount.
 # user: root
 # packages: bindfs
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 mkdir -p storage hosts/sim{0..7}
@@ -29,4 +28,4 @@ for round in {1..40}; do
 done
 touch is_done
 wait $job_pid
-check_known_issue expect_equal 'lines in all logs' "$(< line_count)" "$(cat storage/log* | wc -l)"
+expect_equal 'lines in all logs' "$(< line_count)" "$(cat storage/log* | wc -l)"

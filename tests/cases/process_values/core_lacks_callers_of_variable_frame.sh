@@ -3,7 +3,6 @@
 # variable-length array. gdb's backtrace of `core` reaches `main`, as that of `tgfs stacks` does.
 # With trigger=0 the array has a fixed length.
 # packages: gdb
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O2 -DIS_VARIABLE=$trigger << 'EOF'
@@ -30,4 +29,4 @@ expect_output 'main;.*read_record'
 tgfs read jobs/job/0/core > core
 run_command gdb -batch -ex backtrace program core
 expect_output '^#.* read_record '
-check_known_issue expect_output '^#.* main '
+expect_output '^#.* main '

@@ -3,7 +3,6 @@
 # of `core` has each caller, and the argument that the sleeping function keeps on its stack.
 # With trigger=0 the process has one thread, so the read may interrupt it for its registers.
 # packages: gdb
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O0 -DHAS_THREAD=$trigger << 'EOF'
@@ -27,5 +26,5 @@ start_rank 0 1 ./program
 wait_until_idle
 tgfs read jobs/job/0/core > core
 run_command gdb -batch -ex backtrace program core
-check_known_issue expect_output '^#.* main \('
+expect_output '^#.* main \('
 expect_output '^#.* read_record \(size=100\)'

@@ -4,7 +4,6 @@
 # reconnect through the master. With trigger=0 the user has two keys, and the refusal is "Permission denied".
 # user: root
 # packages: openssh-server openssh-client procps
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mount -t tmpfs tmpfs /run
@@ -37,4 +36,4 @@ with tgfs.Session(sys.argv[1]) as session, session.open("jobs/sim/@all/status") 
 END
 run_command python3 client.py "ssh://127.0.0.1$TGFS_SESSION" 'kill -KILL $(pgrep -f "^ssh .*gateway")'
 expect_output '^before: complete'
-check_known_issue expect_output '^after: complete'
+expect_output '^after: complete'

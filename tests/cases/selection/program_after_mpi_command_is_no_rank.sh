@@ -3,7 +3,6 @@
 # library. The session was running during the first command. `tgfs stacks` shows the program of both ranks.
 # With trigger=0 the first command loads no such library.
 # packages: libopenmpi-dev openmpi-bin
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 cat > partition.c << 'EOF'
@@ -35,5 +34,5 @@ sleep 2
 touch partition_may_end
 wait_until has_lines 4 log
 run_tgfs stacks
-check_known_issue expect_output wait_for_input
+expect_output wait_for_input
 expect_status 0

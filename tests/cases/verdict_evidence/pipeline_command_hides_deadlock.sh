@@ -3,7 +3,6 @@
 # mutex. `tee` is no part of a rank: it has none of its variables, and is not its descendant. The verdict is `hung`, and
 # `tgfs watch` exits with 4.
 # With trigger=0 the ranks write to their logs directly.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g << 'EOF'
@@ -30,6 +29,6 @@ done
 set +m
 wait_until_idle
 run_tgfs diagnose job
-check_known_issue expect_output '^hung'
+expect_output '^hung'
 run_tgfs watch job --after 2s
 expect_status 4

@@ -79,6 +79,10 @@ uint64_t find_start_time_ms(const ProcessTree& tree, const std::vector<const Tas
       uint64_t& first_ticks =
           first_starts.try_emplace({starter->get_key(), task->claim.job_name}, start_ticks).first->second;
       start_ticks = first_ticks = std::min(first_ticks, start_ticks);
+    } else if (const ProcessInfo* parent = tree.find_parent(*task->root);
+               parent != nullptr && task->claim.launcher == Launcher::kTorchrun && !task->is_adopted()) {
+      // A restart may show that the parent is an agent.
+      first_starts[{parent->get_key(), task->claim.job_name}] = start_ticks;
     }
     age_seconds = std::max(age_seconds, uptime_seconds - convert_to_seconds(start_ticks));
   }
