@@ -176,15 +176,18 @@ def test_member_with_nothing_to_do_hides_no_error(cluster, directories):
 def test_creating_open_names_the_nodes_without_the_directory(cluster, directories, session):
     for path in directories.paths[:6]:
         (path / "app").mkdir()
-    directories.paths[7].rmdir()  # A node without the export is no member.
+    directories.paths[7].rmdir()  # The export's own directory counts too.
     directory = cluster.mount / GROUP / "app"
     directory.mkdir(exist_ok=True)
     assert get_error_code((directory / "conf").write_text, "text") == errno.EHOSTUNREACH
-    assert "missing_nodes: sim6\n" in (cluster.mount / "results/last").read_text()
+    assert "missing_nodes: sim[6-7]\n" in (cluster.mount / "results/last").read_text()
     assert not any((path / "app/conf").exists() for path in directories.paths)
     with session.create_group(f"{GROUP}/app") as group:
         (cluster.mount / group / "@all/conf").write_text("old")
     assert [(path / "app/conf").read_text() for path in directories.paths[:6]] == ["old"] * 6
     cluster.run("mkdir", "-p", "rw/app")
+    assert get_error_code((directory / "conf").write_text, "new") == errno.EHOSTUNREACH
+    assert "missing_nodes: sim7\n" in (cluster.mount / "results/last").read_text()
+    (directories.paths[7] / "app").mkdir(parents=True)
     (directory / "conf").write_text("new")
-    assert [(path / "app/conf").read_text() for path in directories.paths[:7]] == ["new"] * 7
+    assert directories.read_files("app/conf") == [b"new"] * 8
