@@ -67,7 +67,8 @@ A crash of the standby, or a break of its link, used to close its clients' files
 | The new connection takes the old one's file objects. | Rejected on paper. After a lost response, their state is ahead of the client's. |
 | **The front end keeps the old connection for 10 minutes, and the client restores its files as at a successor.** | A random key in the first request names the old connection, which then runs no further request. This also serves a remote client that changes its gateway. |
 
-A writable exported file is not taken over, because its old object could continue a commit beside the new one.
+A writable exported file was at first not taken over, because its old object could continue a commit beside the new one. See
+[client-files-across-routes.md](client-files-across-routes.md), which also has the present limit of an hour.
 
 Left: a forwarded connection should carry its client's process session, for `results/last`.
 
