@@ -143,6 +143,7 @@ Status serve_front_end_request(const AgentRequest& request) {
   HostReport report = result ? *result : HostReport{.error = result.error().message};
   report.host = request.host;
   report.was_reached = true;
+  report.error_code = result ? 0 : result.error().code;
   print_report(report);
   return result.map([](const HostReport& /*report*/) {});
 }

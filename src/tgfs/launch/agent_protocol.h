@@ -23,8 +23,8 @@ namespace tgfs {
 enum class FrontEndAction : uint8_t {
   kStart,     // Unless the session's front end runs in the directory.
   kContinue,  // The same, but only with the directory's roster.
-  // Reports the key and the record of a session that this front end has taken over from the directory that
-  // `record` names. The request's key is only a mask for that key.
+  // Reports the key and the record of a session whose other directory is the one that `record` names, unless a
+  // front end answers from there. The request's key is only a mask for that key.
   kQuery,
 };
 
@@ -75,11 +75,13 @@ struct HostReport {
   std::string host_id;  // Equal for two names of one host. Empty unless a node server started.
   std::vector<std::string> unresolved_paths;  // As in ShutdownReport.
   RemoteFrontEnd front_end;
+  // Of a front end's `error`: ESHUTDOWN if `tgfs down` has run in its directory, ENODATA without a roster.
+  uint32_t error_code = 0;
   // For FrontEndAction::kQuery. Empty without such a session.
   std::string record;
   std::string masked_key;
 
-  TGFS_FIELDS(host, error, was_reached, has_relay, warning, host_id, unresolved_paths, front_end, record,
+  TGFS_FIELDS(host, error, was_reached, has_relay, warning, host_id, unresolved_paths, front_end, error_code, record,
               masked_key)
 };
 

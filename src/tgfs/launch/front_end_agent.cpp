@@ -59,10 +59,10 @@ Status prepare_directory(const SessionDirectory& session, const AgentRequest& re
   const std::string session_id = get_session_tag(session);
   const bool is_same_session = session_id == request.session_tag;
   if (is_same_session && load_launch_record(session).shutdown)
-    return make_error(ENOENT, "`tgfs down` has ended the session in {}", session.get_path());
+    return make_error(ESHUTDOWN, "`tgfs down` has ended the session in {}", session.get_path());
   if (request.front_end->action == FrontEndAction::kContinue) {
     if (is_same_session && (session.find_front_end_pid() || has_saved_roster(session))) return {};
-    return make_error(ENOENT, "{} has lost its roster", session.get_path());
+    return make_error(ENODATA, "{} has lost its roster", session.get_path());
   }
   if (!is_same_session) {
     // The previous session has ended while this host was unreachable.
@@ -110,12 +110,11 @@ Result<HostReport> start_requested_front_end(const AgentRequest& request, const 
 }
 
 // The call waits for a takeover that is under way.
-bool is_serving_alone(const SessionDirectory& session, Duration timeout) {
+bool has_live_peer(const SessionDirectory& session, Duration timeout) {
   Result<AdminClient> client = AdminClient::connect(session.get_path());
   const auto topology = client.and_then([&](AdminClient& value) { return value.get_topology(timeout); });
-  if (!topology || topology->front().identity.address != session.load_state(SavedState::kAddress))
-    return false;
-  return client->get_counters().map(has_standby) == false;
+  return topology && (topology->front().identity.address != session.load_state(SavedState::kAddress) ||
+                      client->get_counters().map(has_standby) == true);
 }
 
 Result<HostReport> query_front_end(const AgentRequest& request) {
@@ -124,7 +123,7 @@ Result<HostReport> query_front_end(const AgentRequest& request) {
   const std::optional<RemoteFrontEnd> peer = record.find_peer();
   const RemoteFrontEnd caller = decode_launch_record(request.front_end->record).front_ends.at(0);
   if (!peer || record.shutdown || peer->host != caller.host || peer->directory != caller.directory ||
-      !is_serving_alone(*session, request.timeout / 2))
+      has_live_peer(*session, request.timeout / 2))
     return {};
   return load_key(session->find_key_file())
       .and_then([&](const SessionKey& key) { return apply_one_time_mask(format_key(key), request.key_text); })

@@ -59,7 +59,7 @@ std::string format_start_error(const std::string& host, const std::string& cause
 }
 
 // Adds the front end to the record first, so that `tgfs down` visits its host after any interruption. Returns
-// EHOSTUNREACH without an agent's report, and ENOENT if the agent has failed.
+// one of the codes of HostReport::error_code, or EHOSTUNREACH for any other failure of the host.
 Result<std::string> launch_front_end(const SessionDirectory& session, const LaunchPlan& plan, size_t index,
                                      const RemoteFrontEnd& front_end, const FrontEndRequest& request) {
   const Result<SessionKey> key = load_key(session.find_key_file());
@@ -84,11 +84,14 @@ Result<std::string> launch_front_end(const SessionDirectory& session, const Laun
     record.front_ends.resize(index);
     std::ignore = save_launch_record(session, record);
   }
-  return make_error(report->was_reached ? ENOENT : EHOSTUNREACH, "{}",
+  const auto code = static_cast<int>(report->error_code);
+  return make_error(code == ESHUTDOWN || code == ENODATA ? code : EHOSTUNREACH, "{}",
                     format_start_error(front_end.host, report->error));
 }
 
-bool is_host_failure(const Error& error) { return error.code == ENOENT || error.code == EHOSTUNREACH; }
+bool is_host_failure(const Error& error) {
+  return error.code == ENODATA || error.code == ESHUTDOWN || error.code == EHOSTUNREACH;
+}
 
 DaemonOptions make_front_end_options(const LaunchPlan& plan, const RemoteFrontEnd& front_end) {
   DaemonOptions options = make_daemon_options(plan, DaemonMode::kFrontEnd);
@@ -185,6 +188,7 @@ Result<std::string> start_as_standby(const SessionDirectory& session, const Laun
   if (!key) return forward_error(key);
   // A host that refuses the login can still have a front end.
   const Result<std::string> peer_address = continue_front_end(session, plan, 0, peer);
+  if (!peer_address && peer_address.error().code == ENODATA) return start_front_end(session, plan);
   if (!peer_address && peer_address.error().code != EHOSTUNREACH) return peer_address;
   DaemonOptions options = make_local_daemon_options(session, plan, DaemonMode::kFrontEnd);
   set_standby_options(options, peer_address.value_or(peer.address),
@@ -210,6 +214,10 @@ Result<MessagesByName> restore_from_standby(const SessionDirectory& session, con
     return MessagesByName{{kStandbyName, format_start_error(plan.standby_host, report->error)}};
   if (report->record.empty()) return {};
   const LaunchRecord record = decode_launch_record(report->record);
+  // In another mount namespace, a directory of a running session can have this path.
+  if (!list_front_end_directories(record.session_id).empty() ||
+      !wait_until_port_closes(report->front_end.address, Duration::zero()))
+    return {};
   const Result<std::string> key = apply_one_time_mask(report->masked_key, format_key(*mask));
   if (!key) return forward_error(key);
   return session.save_session_id(record.session_id)

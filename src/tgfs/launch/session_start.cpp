@@ -242,7 +242,7 @@ Result<ExitStatus> reattach_daemons(const SessionDirectory& session, const Launc
   const auto report_recovery = [&](const MessagesByName& failures) {
     return complete_session(session, plan, "recovered", failures);
   };
-  const bool needs_rejoin = !has_roster(session, plan) && plan.hosts.size() > plan.fan_out;
+  const bool needs_rejoin = !plan.has_remote_front_end() && !has_saved_roster(session) && plan.hosts.size() > plan.fan_out;
   const Duration stall_timeout = needs_rejoin ? kRejoinStallTimeout : kRecoveryStallTimeout;
   const Result<std::string> address = restart_front_end(session, plan);
   if (!address) return forward_error(address);
@@ -368,11 +368,8 @@ Result<ExitStatus> repair_running_session(const SessionDirectory& session, const
 }
 
 // Whether a new session may replace the one whose recovery has ended with `error`.
-bool is_session_lost(const SessionDirectory& session, const LaunchPlan& plan, const Error& error) {
-  const bool has_peer = load_launch_record(session).find_peer().has_value();
-  return (error.code == EHOSTUNREACH && plan.is_single_host()) ||
-         (error.code == ENOENT && has_peer && load_key(session.find_key_file()) &&
-          !has_saved_roster(session));
+bool is_session_lost(const LaunchPlan& plan, const Error& error) {
+  return error.code == ESHUTDOWN || (error.code == EHOSTUNREACH && plan.is_single_host());
 }
 
 }  // namespace
@@ -422,7 +419,7 @@ Result<ExitStatus> start_session(const SessionDirectory& session, StartRequest r
   if (const std::optional<LaunchPlan> previous_plan = find_previous_plan(session, request.plan)) {
     if (can_recover(session, *previous_plan)) {
       Result<ExitStatus> status = recover_session(session, *previous_plan, request);
-      if (status || !is_session_lost(session, *previous_plan, status.error())) return status;
+      if (status || !is_session_lost(*previous_plan, status.error())) return status;
     }
     const Status ended =
         restore_missing_key(session, request).and_then([&] { return end_previous_session(session); });

@@ -4,7 +4,6 @@
 # no rank stopped. With trigger=0 the standby's host stays up.
 # user: root
 # packages: openssh-client openssh-server procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/ssh_hosts.sh"
 trigger=1
@@ -20,4 +19,4 @@ is_disk_volatile=1 boot_host head
 ((!trigger)) || boot_host spare
 run_on_host head tgfs up --hosts n1 --standby spare
 run_on_host head tgfs down
-((exit_status != 0)) || check_known_issue expect_equal 'state of the rank after a down with status 0' S "$(get_remote_state n1 0)"
+((exit_status != 0)) || expect_equal 'state of the rank after a down with status 0' S "$(get_remote_state n1 0)"

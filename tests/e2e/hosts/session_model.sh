@@ -50,8 +50,6 @@ run_up() {
     options[$1]="--hosts n1,n2 --orphan-timeout ${last_label}s --listen 0.0.0.0:$port $standby_option"
   elif has_directory "$1" head; then
     [[ $1 == b ]] || choose_host "$1"
-  elif ! is_answering "$1" spare; then
-    return 0  # Only the directory on `spare` leads to this session.
   fi
   node_pids=$(list_daemons "${labels[$1]}" node)
   if [[ $label ]] && on_host spare "./in_session $1 timeout 8 tgfs ls groups" 2> /dev/null | grep -q kept; then has_group=1; fi
