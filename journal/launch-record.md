@@ -39,15 +39,12 @@ message, as before.
 | `down` is idempotent | Holds. The five ways are the ordered steps of `SessionShutdown::run`, and a further call continues from the record. |
 | One loop | Does not hold. A call makes one pass, and the user repeats it. |
 | Fewer ways to end a daemon | Does not hold. |
-| `up` converges | Does not hold. It shares the code of `down` only to end a previous session or its own failed launch. |
+| `up` converges | Did not hold. It shared the code of `down` only to end a previous session or its own failed launch. |
 
 A second reading found no shorter form as a loop that observes, acts and repeats, so none was built. No observation is common to the
 ways: a daemon on another host can only be observed by the login or the exit message that also ends it. A second pass would only repeat the timeouts of
 unreachable hosts. Most of `session_stop.cpp` decides which stopped processes are confirmed, and a loop needs that too.
 
-## Next
+## Later
 
-`up` is not yet a loop toward the plan: it refuses a running session, and after a recovery it starts node servers only if none is left. With the
-table, it could log in to just the hosts that are down. That changes released behavior, and several recovery cases rely on a dead node staying dead.
-It also needs each host's identity in the record. A host that was down at the launch can be a second name of a running one, which only a launch of both
-detects, and two node servers there would deliver each signal twice.
+`up` now starts a missing standby, remote front end or mount, and leaves dead node servers to `status` (`session-identity.md`).
