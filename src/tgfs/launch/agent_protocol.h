@@ -23,8 +23,8 @@ namespace tgfs {
 enum class FrontEndAction : uint8_t {
   kStart,     // Unless the session's front end runs in the directory.
   kContinue,  // The same, but only with the directory's roster.
-  // Reports the key and the record of a session whose other directory is the one that `record` names, unless a
-  // front end answers from there. The request's key is only a mask for that key.
+  // Reports the key and the record of a session whose other directory is the one that `record` names, unless
+  // a front end answers from there. The request's key is only a mask for that key.
   kQuery,
 };
 
@@ -81,8 +81,8 @@ struct HostReport {
   std::string record;
   std::string masked_key;
 
-  TGFS_FIELDS(host, error, was_reached, has_relay, warning, host_id, unresolved_paths, front_end, error_code, record,
-              masked_key)
+  TGFS_FIELDS(host, error, was_reached, has_relay, warning, host_id, unresolved_paths, front_end, error_code,
+              record, masked_key)
 };
 
 // An agent prints this line while it waits for its delegated hosts.

@@ -21,12 +21,14 @@ Result<MessagesByName> start_standby(const SessionDirectory& session, const Laun
                                      const std::string& address);
 
 // For a directory without a roster: starts its front end as the standby of `peer`, which it first restarts if
-// necessary, or as the primary if `peer` has no roster either. Returns ESHUTDOWN if the session has ended there.
+// necessary, or as the primary if `peer` has no roster either. Returns ESHUTDOWN if the session has ended
+// there.
 Result<std::string> start_as_standby(const SessionDirectory& session, const LaunchPlan& plan,
                                      const RemoteFrontEnd& peer);
 
 // For a directory without a session: asks the standby's host of `plan` for a session that has lost this
-// directory. If there is one, restores its ID, key and record. Returns the cause if that host does not answer.
+// directory. If there is one, restores its ID, key and record. Returns the cause if that host does not
+// answer.
 Result<MessagesByName> restore_from_standby(const SessionDirectory& session, const LaunchPlan& plan);
 
 // Returns whether the host of `address` refuses connections to it within `timeout`.

@@ -75,8 +75,8 @@ std::vector<MissingDaemon> find_missing_daemons(const Result<SessionDirectory>& 
   const std::string planned_host = record.plan && !record.is_standby_removed ? record.plan->standby_host : "";
   const std::optional<RemoteFrontEnd> peer = record.find_peer();
   // Before the first join, a standby has no witness, and nothing to take over.
-  const bool is_idle = get_health_counts(counters, Role::kNode).up_count == 0 && (peer || planned_host.empty()) &&
-                       record.started_hosts.empty();
+  const bool is_idle = get_health_counts(counters, Role::kNode).up_count == 0 &&
+                       (peer || planned_host.empty()) && record.started_hosts.empty();
   if (!is_idle && (has_lost_standby(counters) || (!planned_host.empty() && !has_standby(counters)))) {
     daemons.push_back(
         {kStandbyName, "front_end", peer ? peer->host : planned_host,

@@ -242,7 +242,8 @@ Result<ExitStatus> reattach_daemons(const SessionDirectory& session, const Launc
   const auto report_recovery = [&](const MessagesByName& failures) {
     return complete_session(session, plan, "recovered", failures);
   };
-  const bool needs_rejoin = !plan.has_remote_front_end() && !has_saved_roster(session) && plan.hosts.size() > plan.fan_out;
+  const bool needs_rejoin =
+      !plan.has_remote_front_end() && !has_saved_roster(session) && plan.hosts.size() > plan.fan_out;
   const Duration stall_timeout = needs_rejoin ? kRejoinStallTimeout : kRecoveryStallTimeout;
   const Result<std::string> address = restart_front_end(session, plan);
   if (!address) return forward_error(address);
