@@ -117,6 +117,13 @@ enum class WriteMode : uint8_t {
 
 constexpr bool has_data(WriteMode mode) { return mode < WriteMode::kCheckAccess; }
 
+struct ContentPrefix {
+  uint64_t size = 0;
+  uint64_t digest = 0;  // Digest::low of that many bytes.
+
+  TGFS_FIELDS(size, digest)
+};
+
 // A control file ignores `mode` and `offset`.
 struct WriteRequest {
   std::string data;
@@ -135,8 +142,10 @@ struct WriteRequest {
   // that differs from the file's old content.
   bool may_stage = false;
   bool may_end_call = false;  // The caller may get its success next, so a staged append must not be dropped.
-  bool may_repeat_file = false;     // A kAppend is staged while the open's appends repeat the file.
-  bool is_deferred = false;         // This kCommit follows the return of the last close.
+  bool may_repeat_file = false;  // A kAppend is staged while the open's appends repeat the file.
+  bool is_deferred = false;      // This kCommit follows the return of the last close.
+  bool is_unused =
+      false;  // The descriptor of this commit has had no call but closes, so no copy has started.
   bool should_undo_append = false;  // This kDiscard removes the open's appends, unless others follow them.
   bool is_append_only = false;      // For kOpen.
   std::optional<uint64_t> expected_size;  // kResize fails with ESPIPE if the file has another size.
@@ -145,6 +154,9 @@ struct WriteRequest {
   uint64_t range_size = 0;
   // The size of the open's appends that have succeeded. A member that fails this request commits only those.
   uint64_t confirmed_append_size = 0;
+  // What other descriptors have written after O_TRUNC since this open, perhaps to this file through another
+  // node.
+  std::vector<ContentPrefix> other_rewrites;
   int64_t modification_seconds = 0;
   int64_t modification_nanoseconds = 0;     // May be UTIME_NOW.
   uint64_t lease_owner = 0;                 // For `ctl`; see LeaseOwner.
@@ -162,9 +174,9 @@ struct WriteRequest {
 
   TGFS_FIELDS(data, mode, offset, creation_permissions, should_truncate, should_sync, needs_replacement,
               sequence_number, is_continuation, needs_earlier_requests, may_stage, may_end_call,
-              may_repeat_file, is_deferred, should_undo_append, is_append_only, expected_size, creation_token,
-              range_size, confirmed_append_size, modification_seconds, modification_nanoseconds, lease_owner,
-              open_lease_owners)
+              may_repeat_file, is_deferred, is_unused, should_undo_append, is_append_only, expected_size,
+              creation_token, range_size, confirmed_append_size, other_rewrites, modification_seconds,
+              modification_nanoseconds, lease_owner, open_lease_owners)
 };
 
 enum class OpenMode : uint8_t {

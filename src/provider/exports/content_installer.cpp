@@ -96,11 +96,12 @@ class ContentInstaller {
         reader_ ? reader_->read_bytes(replaced_size_, kCopyChunkBytes) : forward_error(reader_);
     const auto own_bytes = bytes ? content_.read_bytes(replaced_size_, bytes->size()) : bytes;
     if (!own_bytes) return forward_error(own_bytes);
-    const bool is_own =
-        !own_bytes->empty() && std::equal(own_bytes->begin(), own_bytes->end(), bytes->begin(),
-                                          [](char own, char byte) { return byte == own || byte == 0; });
-    replaced_size_ += is_own ? own_bytes->size() : bytes->size();
-    return is_own ? Status() : content_.append_data(*bytes);
+    const auto is_own_byte = [](char own, char byte) { return byte == own || byte == 0; };
+    size_t own_size = std::ranges::mismatch(*own_bytes, *bytes, is_own_byte).in1 - own_bytes->begin();
+    // A job's line can follow that member's bytes, and can start as the content continues.
+    if (own_size < std::min(own_bytes->size(), kMaxMarkBytes)) own_size = 0;
+    replaced_size_ += own_size > 0 ? own_size : bytes->size();
+    return own_size > 0 ? Status() : content_.append_data(*bytes);
   }
 
   // Ends with a check that finds no new byte, so that the next system call overwrites as little as possible.

@@ -18,8 +18,12 @@ FileAppender::~FileAppender() {
 // does, and must find the file's end. After other bytes, only a reader of the file can start one.
 Result<bool> FileAppender::track_repetition(std::string_view data) {
   const Inode& inode = *target_->get_inode();
-  const uint64_t offset = std::exchange(repeated_size_, 0);
-  if (offset == 0) {
+  uint64_t offset = std::exchange(repeated_size_, 0);
+  if (offset > 0) {
+    const Result<struct stat> status = fetch_status(inode.get_descriptor());
+    if (!status) return forward_error(status);
+    if (std::cmp_greater_equal(offset, status->st_size)) offset = 0;  // As in `cat FILE FILE >> FILE`.
+  } else {
     if (total_size_ > 0 && !state_->has_unfinished_reader(state_->get_abandoned_reader_count())) return false;
     const Result<struct stat> status = fetch_status(inode.get_descriptor());
     if (!status) return forward_error(status);

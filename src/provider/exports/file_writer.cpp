@@ -97,8 +97,7 @@ Status FileWriter::commit_before_read() {
 Status FileWriter::prepare_commit(const WriteRequest& request) {
   if (!replacement_) return {};
   state_->commit_earlier_appends();
-  // No copy has started on a descriptor without any use.
-  return replacement_->prepare_commit(request, !has_data(request.mode) && !request.is_deferred &&
+  return replacement_->prepare_commit(request, !has_data(request.mode) && !request.is_unused &&
                                                    state_->has_unfinished_reader(abandoned_reader_count_));
 }
 
@@ -153,9 +152,9 @@ Status FileWriter::open_inode(const WriteRequest& request) {
   if (writable_ && writable_->get_inode() == file_.get_inode()) return {};
   return WritableInode::open_inode(file_.get_inode()).map([this](auto writable) {
     writable_ = std::move(writable);
+    replacement_.reset();
     state_ = InodeState::share_state(file_.get_inode());
     appender_ = std::make_unique<FileAppender>(lookup_.target->parent->inode, writable_, state_);
-    replacement_.reset();
   });
 }
 
@@ -168,8 +167,7 @@ Status FileWriter::open_for_writes(const WriteRequest& request) {
   if (!status || !request.should_truncate || file_.get_inode()->is_pseudo_file()) return status;
   state_->commit_earlier_appends();
   abandoned_reader_count_ = state_->get_abandoned_reader_count();
-  replacement_ = std::make_shared<StagedReplacement>(lookup_.target->parent->inode, writable_);
-  state_->add_replacement(replacement_);
+  replacement_ = state_->create_replacement(lookup_.target->parent->inode, writable_);
   return replacement_->start_replacement(request);
 }
 

@@ -62,9 +62,17 @@ std::vector<std::shared_ptr<StagedReplacement>> InodeState::list_replacements() 
   return replacements;
 }
 
-void InodeState::add_replacement(const std::shared_ptr<StagedReplacement>& replacement) {
+std::shared_ptr<StagedReplacement> InodeState::create_replacement(
+    InodePointer directory, std::shared_ptr<const WritableInode> target) {
+  ++replacement_count_;
+  std::shared_ptr<StagedReplacement> replacement(
+      new StagedReplacement(std::move(directory), std::move(target)), [this](const StagedReplacement* ended) {
+        --replacement_count_;
+        delete ended;
+      });
   replacements_.remove_if([](const auto& entry) { return entry.expired(); });
   replacements_.push_back(replacement);
+  return replacement;
 }
 
 Status InodeState::commit_replacement(StagedReplacement& replacement, const WriteRequest& request) {

@@ -40,18 +40,21 @@ class InodeState {
   InodeState& operator=(const InodeState&) = delete;
   ~InodeState();
 
-  // These do not block. A reader is unfinished from its first use until a read finds the end of the file.
+  // These do not block. A reader is unfinished from its first use until it reaches the end of the file.
   void add_unfinished_reader() { ++unfinished_reader_count_; }
   void remove_unfinished_reader(bool is_abandoned);
   uint64_t get_abandoned_reader_count() const { return abandoned_reader_count_; }
   // Includes the readers that were closed unfinished since get_abandoned_reader_count gave `abandoned_count`.
   bool has_unfinished_reader(uint64_t abandoned_count) const;
+  bool has_replacement() const { return replacement_count_ > 0; }
   bool has_staged_appends() const { return has_staged_appends_; }
 
   // The other calls may block, and need this lock.
   [[nodiscard]] std::unique_lock<std::mutex> lock_inode() { return std::unique_lock(mutex_); }
 
-  void add_replacement(const std::shared_ptr<StagedReplacement>& replacement);
+  // The caller must hold this state for as long as the result.
+  std::shared_ptr<StagedReplacement> create_replacement(InodePointer directory,
+                                                        std::shared_ptr<const WritableInode> target);
   Status commit_replacement(StagedReplacement& replacement, const WriteRequest& request);
 
   // Keeps `appends` until remove_appends, so that they outlast their descriptor.
@@ -76,6 +79,7 @@ class InodeState {
   const InodePointer inode_;  // Keeps another file from getting its number.
   std::atomic<uint64_t> unfinished_reader_count_ = 0;
   std::atomic<uint64_t> abandoned_reader_count_ = 0;
+  std::atomic<uint64_t> replacement_count_ = 0;
   std::atomic<bool> has_staged_appends_ = false;
   std::mutex mutex_;
   std::list<std::weak_ptr<StagedReplacement>> replacements_;

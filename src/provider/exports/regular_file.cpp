@@ -100,10 +100,17 @@ class RegularFile final : public ExportedEntry {
                                         : encode_value(file_.get_inode()->make_version(status)));
       });
     }
-    Result<Bytes> content =
-        use_reader(range, blocking, [&](FileReader& reader) { return read_range(reader, range); });
-    if (range.is_tracked && (content || content.error().code != EWOULDBLOCK))
-      track_reader(!content || !content->view.empty());
+    uint64_t size = 0;
+    Result<Bytes> content = use_reader(range, blocking, [&](FileReader& reader) {
+      size = reader.get_size();
+      return read_range(reader, range);
+    });
+    if (range.is_tracked && reader_state_ && (content || content.error().code != EWOULDBLOCK)) {
+      // Beside a replacement, only a read at the end shows that a copy has written the last bytes.
+      const uint64_t position =
+          range.offset + (content && !reader_state_->has_replacement() ? content->view.size() : 0);
+      track_reader(!content || position < size);
+    }
     return content;
   }
 

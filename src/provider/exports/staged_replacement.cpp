@@ -50,7 +50,7 @@ Status StagedReplacement::begin_write(const WriteRequest& request) {
   write_time_ = get_order_time(request);
   has_own_write_ = true;
   is_superseded_ = false;
-  return status_.and_then([this] { return check_base(); }).and_then([this](bool has_base) {
+  return status_.and_then([&] { return check_base(request); }).and_then([this](bool has_base) {
     return has_base ? Status() : set_base();
   });
 }
@@ -71,7 +71,7 @@ Status StagedReplacement::set_base(uint64_t max_size) {
 }
 
 // Returns whether the file still starts with the base.
-Result<bool> StagedReplacement::check_base() {
+Result<bool> StagedReplacement::check_base_digest() {
   const auto version = fetch_version(*target_);
   if (!version) return forward_error(version);
   if (*version == base_.version) return true;
@@ -83,6 +83,18 @@ Result<bool> StagedReplacement::check_base() {
         if (digest == base_.digest) base_.version = *version;
         return digest == base_.digest;
       });
+}
+
+// Returns whether the file has at most grown. A rewrite through another node can look like that too.
+Result<bool> StagedReplacement::check_base(const WriteRequest& request) {
+  Result<bool> has_base = check_base_digest();
+  for (const ContentPrefix& prefix : request.other_rewrites) {
+    if (has_base != true || prefix.size <= base_.size || prefix.size > base_.version.first) continue;
+    has_base = open_reader()
+                   .and_then([&](FileReader reader) { return reader.read_bytes(0, prefix.size); })
+                   .map([&](const std::string& bytes) { return compute_digest(bytes).low != prefix.digest; });
+  }
+  return has_base;
 }
 
 Result<uint64_t> StagedReplacement::count_equal_bytes() const {
@@ -126,7 +138,7 @@ Status StagedReplacement::save_appended_bytes() {
 Status StagedReplacement::prepare_commit(const WriteRequest& request, bool has_unfinished_reader) {
   if (!status_ || prepared_sizes_) return status_;
   const auto old_version = base_.version;
-  const Result<bool> has_base = check_base();
+  const Result<bool> has_base = check_base(request);
   if (!has_base) return forward_error(has_base);
   if (Status status = *has_base || is_superseded_ ? Status() : check_rewrite(); !status) return status;
   // The close has returned, and a process may have written the same content again since.
@@ -153,7 +165,7 @@ Status StagedReplacement::commit_content(const WriteRequest& request) {
   if (Status status = prepare_commit(request, /*has_unfinished_reader=*/false); !status || is_superseded_)
     return status;
   const Result<FileDescriptor> lock = lock_for_commit(*target_->get_inode(), request);
-  const Result<bool> has_base = lock ? check_base() : forward_error(lock);
+  const Result<bool> has_base = lock ? check_base(request) : forward_error(lock);
   if (!has_base) return forward_error(has_base);
   const uint64_t own_size = prepared_sizes_.value().first;
   InstallationPlan plan{.is_exclusive = static_cast<bool>(*lock)};

@@ -50,7 +50,8 @@ class StagedReplacement {
   Status begin_write(const WriteRequest& request);
   Result<FileReader> open_reader() const;
   Status set_base(uint64_t max_size = UINT64_MAX);
-  Result<bool> check_base();
+  Result<bool> check_base_digest();
+  Result<bool> check_base(const WriteRequest& request);
   Result<uint64_t> count_equal_bytes() const;
   Status check_rewrite() const;
   Status skip_own_bytes();

@@ -11,6 +11,7 @@ namespace {
 void reply_bytes(fuse_req_t request, FileHandle& handle, const Bytes& content, uint64_t start, size_t size) {
   const std::string_view bytes = content.view.substr(std::min<uint64_t>(start, content.view.size()), size);
   handle.is_content_lost = false;
+  if (handle.file->get_traits().is_single_real_file) handle.read_hash = hash_transfer(bytes);
   // Partial content ends with its cause instead of an end of file.
   const std::optional<Error>& failure = handle.file->get_read_failure();
   handle.has_reported_failure = failure && bytes.empty();

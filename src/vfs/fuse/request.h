@@ -26,6 +26,7 @@ struct FileHandle {
   bool is_content_lost = false;       // The latest read at offset 0 has not been answered with its content.
   bool has_reported_failure = false;  // Of the latest content.
   std::optional<pid_t> split_write_thread;  // Of the latest write, if the kernel may have split its call.
+  std::optional<size_t> read_hash;          // Of the latest read of a single real file. See hash_transfer.
   std::optional<ContentWindow> window;
   std::shared_ptr<fuse_pollhandle> poll_notification;  // Set while a poll waits for a stream.
 };
@@ -62,6 +63,12 @@ struct MountState : std::enable_shared_from_this<MountState> {
   absl::flat_hash_map<uint64_t, DirectoryHandle> directories;
   uint64_t last_handle = 0;
 };
+
+// Recognizes the write of what a read has returned, from its size and start.
+inline size_t hash_transfer(std::string_view bytes) {
+  constexpr size_t kMaxHashedBytes = 256;
+  return std::hash<std::string_view>()(bytes.substr(0, kMaxHashedBytes)) + bytes.size();
+}
 
 inline MountState& get_state(fuse_req_t request) {
   return *static_cast<MountState*>(fuse_req_userdata(request));

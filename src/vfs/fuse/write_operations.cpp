@@ -14,13 +14,28 @@ Callback<void> make_status_callback(fuse_req_t request) {
   return make_callback<void>(request, OnInterrupt::kContinue, [request] { fuse_reply_err(request, 0); });
 }
 
+std::string_view get_file_name(const FileHandle& handle) {
+  return std::string_view(handle.inode->path).substr(handle.inode->path.rfind('/') + 1);
+}
+
+// Whether `data` is what an open file that may be a member of the group `handle` has just returned. Only that
+// member's node would see the repetition, and the append to the others would change the inputs of
+// `cat MEMBER... >> GROUP`.
+bool repeats_member(const MountState& state, const FileHandle& handle, std::string_view data) {
+  const size_t hash = hash_transfer(data);
+  const std::string_view name = get_file_name(handle);
+  return std::ranges::any_of(state.files, [&](const auto& entry) {
+    return entry.second.read_hash == hash && (name.starts_with('@') || get_file_name(entry.second) == name);
+  });
+}
+
 // A node cannot tell whether a split call has ended, but another call of its thread proves that. Returns the
 // other descriptors that have staged such a call for a file of the same name.
 std::vector<FilePointer> take_ended_appends(MountState& state, const FileHandle& handle, pid_t thread) {
-  const std::string_view name = std::string_view(handle.inode->path).substr(handle.inode->path.rfind('/'));
   std::vector<FilePointer> files;
   for (auto& [key, other] : state.files) {
-    if (other.file == handle.file || other.split_write_thread != thread || !other.inode->path.ends_with(name))
+    if (other.file == handle.file || other.split_write_thread != thread ||
+        get_file_name(other) != get_file_name(handle))
       continue;
     other.split_write_thread.reset();
     if (other.file->get_traits().has_finished_appends) files.push_back(other.file);
@@ -53,6 +68,9 @@ void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t 
   mark_end_of_file(state, handle);
   const pid_t thread = fuse_req_ctx(request)->pid;
   handle.split_write_thread = change.may_continue && thread != 0 ? std::optional(thread) : std::nullopt;
+  // The nodes stage it as they do a part of a split call.
+  if (handle.file->get_traits().is_group_writer && (change.flags & O_APPEND) != 0)
+    change.may_continue |= repeats_member(state, handle, change.data);
   const std::vector<FilePointer> files = handle.file->get_traits().has_mount_writer
                                              ? take_ended_appends(state, handle, thread)
                                              : std::vector<FilePointer>();

@@ -406,6 +406,7 @@ void resolve_file_traits(GroupService& service, const Path& path, int flags, boo
   if (traits.may_create && is_opened_for_writing(flags)) {
     if (const Status status = check_range_options(path, flags); !status)
       return on_done(forward_error(status));
+    if (!path.components.empty()) traits.name_hash = compute_digest(path.components.back().text).low;
     if (path.options.has_offset) traits.write_offset = path.options.range.offset;
   }
   traits.is_followed = !is_merged_path(path) && has_literal_component(path, 2, "follow");

@@ -120,6 +120,7 @@ void MountWriter::send_data(uint64_t offset, const Bytes& data, int flags, bool 
   // Without a quorum, the first write to a partial group reaches the other members at once, and fails.
   const bool must_fail = !partial_status_ && !traits_.has_explicit_quorum;
   if (must_fail && may_continue) return discard_writes(partial_status_.error(), on_done);
+  may_be_copy_ = true;
   can_undo_append_ = traits_.is_group && is_append && (open_flags_ & O_TRUNC) == 0 && size_ == 0;
   size_ = std::max(size_, (is_append ? size_ : offset) + size);
   // The offset of an append to one file is its size, as far as the kernel knows it.
@@ -172,6 +173,7 @@ void MountWriter::resize_files(uint64_t size, Callback<void> on_done) {
                             on_end, {.should_undo_append = can_undo_append_});
     }
     size_ = size;
+    may_be_copy_ = true;
     // This is the O_TRUNC of a copy that first compares the inodes, which differ for two paths of one file.
     if (size == 0 && sequence_number_ == 1 && is_write_only() && (open_flags_ & (O_TRUNC | O_APPEND)) == 0 &&
         !traits_.is_uploaded) {
@@ -281,7 +283,7 @@ void MountWriter::refuse_call(std::string_view cause, Callback<void> on_done) {
 }
 
 Result<uint64_t> MountWriter::query_size(bool is_seek) {
-  is_used_ = true;
+  is_used_ = may_be_copy_ = true;
   is_commit_deferred_ = false;
   // After the commit, others may have appended.
   if (is_seek && !is_replacing_) return make_error(ESPIPE, "a group has no size");
@@ -385,6 +387,11 @@ void MountWriter::send_request(WriteRequest request, Callback<Report> on_done) {
   if (request.mode != WriteMode::kSync && request.mode != WriteMode::kSetPermissions)
     request.sequence_number = ++sequence_number_;
   request.needs_earlier_requests = true;
+  request.is_unused = !may_be_copy_;
+  if (is_replacing_ || request.mode == WriteMode::kCommit)
+    request.other_rewrites = group_.get_rewrites().list_rewrites(traits_.name_hash, start_rewrite_count_);
+  if (is_replacing_ && !traits_.is_group && request.offset == 0 && !request.data.empty())
+    group_.get_rewrites().add_rewrite(traits_.name_hash, request.data);
   request.confirmed_append_size = confirmed_append_size_;
   group_.get_service().write_group(
       group_.get_handle(), std::move(request),

@@ -76,7 +76,7 @@ class MountWriter {
     return std::tie(self.open_flags_, self.sequence_number_, self.min_ok_count_, self.accepts_partial_open_,
                     self.is_replacing_, self.has_staged_append_, self.is_used_, self.is_abandoned_,
                     self.may_continue_, self.may_repeat_file_, self.size_, self.confirmed_append_size_,
-                    self.can_undo_append_, self.is_commit_deferred_, self.append_end_,
+                    self.may_be_copy_, self.can_undo_append_, self.is_commit_deferred_, self.append_end_,
                     self.staging_duration_);
   }
   void enqueue_call(Call call, Callback<void> on_done);
@@ -104,6 +104,7 @@ class MountWriter {
   OpenFile& file_;
   const ScopedGroup& group_;
   const MemberFileTraits& traits_;
+  const uint64_t start_rewrite_count_ = group_.get_rewrites().get_total_count();
   std::deque<std::pair<Call, Callback<void>>> calls_;  // The first one is running.
   int open_flags_ = 0;
   uint64_t sequence_number_ = 0;
@@ -119,6 +120,7 @@ class MountWriter {
   bool may_repeat_file_ = false;     // An append may be the start of `cat FILE >> FILE`.
   bool can_undo_append_ = false;     // The descriptor of a group has made one append, and no commit.
   bool is_commit_deferred_ = false;  // From a close that directly follows the open until the next call.
+  bool may_be_copy_ = false;         // After a write, ftruncate or fstat.
   bool is_committing_ = false;
   uint64_t size_ = 0;                   // If has_size.
   uint64_t confirmed_append_size_ = 0;  // See WriteRequest.

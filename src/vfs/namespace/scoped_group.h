@@ -5,6 +5,7 @@
 
 #include "vfs/namespace/merged_results.h"
 #include "vfs/namespace/read_ahead.h"
+#include "vfs/namespace/recent_rewrites.h"
 #include "vfs/namespace/result_store.h"
 
 namespace tgfs {
@@ -23,6 +24,7 @@ struct FileContext {
   ResultStore results;
   ReadAheadSet read_aheads;
   MergedResults merged_results;
+  RecentRewrites rewrites;
   uint64_t ended_write_count = 0;  // Of the writes that may have changed a real file.
 };
 
@@ -43,6 +45,7 @@ class ScopedGroup {
   ResultStore& get_results() const { return context_.lock()->results; }
   ReadAheadSet& get_read_aheads() const { return context_.lock()->read_aheads; }
   MergedResults& get_merged_results() const { return context_.lock()->merged_results; }
+  RecentRewrites& get_rewrites() const { return context_.lock()->rewrites; }
   uint64_t get_ended_write_count() const { return context_.lock()->ended_write_count; }
   void record_write_end() const { ++context_.lock()->ended_write_count; }
 

@@ -4,7 +4,6 @@
 # close that the shell ignores: the command exits with 0, and every member keeps its content.
 # With trigger=0 `tail` has ended before.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0..2}
@@ -18,6 +17,6 @@ wait_until_idle
 for nodes in sim0 @all; do
   run_command bash -c ": > mnt/nodes/$nodes/files/logs/job.log"
   expect_status 0
-  check_known_issue expect_equal "size of the log of sim0 after the truncation through $nodes" 0 "$(stat -c %s hosts/sim0/job.log)"
+  expect_equal "size of the log of sim0 after the truncation through $nodes" 0 "$(stat -c %s hosts/sim0/job.log)"
   seq 100 > hosts/sim0/job.log
 done

@@ -3,7 +3,6 @@
 # it in turn. The file must have the later content, as a local file has. The second node takes the first one's commit
 # for a job's append, and keeps it behind its own content. With trigger=0 both use one node.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir shared
@@ -12,4 +11,4 @@ exec 3> mnt/nodes/sim0/files/data/state 4> "mnt/nodes/sim$trigger/files/data/sta
 echo 'step = 1' >&3
 echo 'step = 2' >&4
 exec 3>&- 4>&-
-check_known_issue expect_equal content 'step = 2' "$(< shared/state)"
+expect_equal content 'step = 2' "$(< shared/state)"

@@ -341,7 +341,8 @@ class Replacement:
     job_bytes: bytes = b""
     write_index: int = 0
     is_superseded: bool = False
-    has_old_content: bool = False  # Without it, another node takes a rewrite for an append.
+    has_old_content: bool = False  # Without it, another node recognizes a rewrite only by the file's name.
+    name: str = ""
 
 
 @dataclasses.dataclass(eq=False)
@@ -447,7 +448,9 @@ class InterleavedRun:
             return
         files = [(node, os.open(self.get_local_path(1, export, node, name), os.O_RDWR)) for node in nodes]
         is_foreign = len(nodes) == 1 and export == "shared" and flag == os.O_TRUNC
-        if is_foreign and not all(entry.has_old_content for entry in self.list_replacements(files[0][1])):
+        if is_foreign and not all(
+            entry.has_old_content or entry.name == name for entry in self.list_replacements(files[0][1])
+        ):
             os.close(files[0][1])
             return
         print(f"  {export}/{name} on {nodes}, flag={flag:#o}")
@@ -456,7 +459,7 @@ class InterleavedRun:
         self.write_index += 1
         replacements = {
             get_inode_number(file): Replacement(
-                write_index=self.write_index, has_old_content=os.fstat(file).st_size > 0
+                write_index=self.write_index, name=name, has_old_content=os.fstat(file).st_size > 0
             )
             for _, file in files
             if flag == os.O_TRUNC
