@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "base/common/file_version.h"
 #include "base/common/time.h"
 
 namespace tgfs {
@@ -15,7 +16,7 @@ class BlockSizer {
 
   // Returns false if `received_size` shows the end of the file. A growing log may never give an empty read.
   bool finish_read(size_t received_size) {
-    if (received_size < size_) return false;
+    if (received_size < std::min<size_t>(size_, kMinPartialFetchBytes)) return false;
     const TimePoint now = Clock::now();
     const Duration duration = now - std::exchange(start_time_, now);
     if (duration < kTargetDuration / 2) size_ = std::min(2 * size_, max_size_);

@@ -7,9 +7,10 @@
 
 namespace tgfs {
 
-// The most that one read of a single real file returns. A shorter one that is below its size has reached the
-// end.
+// The most that one read of a single real file returns.
 inline constexpr uint64_t kMaxFetchBytes = uint64_t{8} << 20;
+// Under memory pressure a larger read returns only this much, so only a shorter one shows the file's end.
+inline constexpr uint64_t kMinPartialFetchBytes = uint64_t{1} << 20;
 
 FileVersion make_file_version(const struct stat& status, bool is_size_unknown = false);
 

@@ -8,6 +8,8 @@ namespace tgfs {
 namespace {
 
 constexpr int kMaxTreeDepth = 256;  // Each level holds a descriptor.
+// The members of another operation may put their lock file into a directory that has been emptied.
+constexpr int kMaxPassCount = 16;
 
 using DirectoryStream = std::unique_ptr<DIR, int (*)(DIR*)>;
 
@@ -46,13 +48,18 @@ Status remove_tree(const WriteRequest& request, int parent_descriptor, const cha
   if (status || status.error().code != EISDIR) return status;
   if (depth == kMaxTreeDepth) return make_error(ELOOP, "the tree has more than {} levels", kMaxTreeDepth);
   const DirectoryStream stream = open_directory(parent_descriptor, name);
-  status = {};
-  while (const char* child = stream ? read_name(stream.get()) : nullptr) {
-    Status child_status = remove_tree(request, dirfd(stream.get()), child, has_effect, depth + 1);
-    if (!child_status && child_status.error().code == ETIME) return child_status;
-    if (status) status = std::move(child_status);
+  for (int pass_count = 1;; ++pass_count) {
+    status = {};
+    while (const char* child = stream ? read_name(stream.get()) : nullptr) {
+      Status child_status = remove_tree(request, dirfd(stream.get()), child, has_effect, depth + 1);
+      if (!child_status && child_status.error().code == ETIME) return child_status;
+      if (status) status = std::move(child_status);
+    }
+    if (!status) return status;
+    status = remove_name(AT_REMOVEDIR);
+    if (status || status.error().code != ENOTEMPTY || !stream || pass_count == kMaxPassCount) return status;
+    rewinddir(stream.get());
   }
-  return status ? remove_name(AT_REMOVEDIR) : status;
 }
 
 }  // namespace tgfs

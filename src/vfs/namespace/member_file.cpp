@@ -1,6 +1,7 @@
 #include "vfs/namespace/member_file.h"
 
 #include "base/common/event_log.h"
+#include "base/common/file_version.h"
 #include "vfs/namespace/generated_file.h"
 #include "vfs/namespace/mount_writer.h"
 #include "vfs/namespace/name_file.h"
@@ -187,7 +188,7 @@ class MemberFile final : public GeneratedFile {
     read_range({.offset = offset, .length = fetch_size, .is_tracked = true},
                [this, self = shared_from_this(), offset, size, fetch_size,
                 on_done = std::move(on_done)](Result<Chunks> chunks) {
-                 const uint64_t min_fetch_size = std::min(size, uint64_t{1} << 20);
+                 const uint64_t min_fetch_size = std::min(size, kMinPartialFetchBytes);
                  if (!chunks && chunks.error().code == ENOMEM && fetch_size > min_fetch_size) {
                    return fetch_range(offset, size, min_fetch_size, on_done);
                  }

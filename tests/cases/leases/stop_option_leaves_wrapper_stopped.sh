@@ -2,7 +2,7 @@
 # The ranks run below `script -c`, which gives them a terminal, and a wrapper that tgfs knows. Like nsenter, su and
 # runuser, it stops itself when its child stops. After `tgfs stacks --stop` the job must go on and end. With trigger=0
 # the read has no --stop.
-# packages: bsdutils libopenmpi-dev openmpi-bin
+# packages: libopenmpi-dev openmpi-bin
 . "$CASE_COMMON"
 trigger=1
 CC=mpicc.openmpi compile_c solver << 'END'

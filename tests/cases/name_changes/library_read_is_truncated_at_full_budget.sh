@@ -2,7 +2,6 @@
 # Python tools read large files with read_bytes at the same time, with the default memory budget. Each must get the whole
 # content or an error. The front end repeats a read that lacks memory with a smaller size, and the library takes that
 # short read for the end of the file. With trigger=0 they read one after the other.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 head -c 40M /dev/urandom > original
@@ -20,4 +19,4 @@ with concurrent.futures.ThreadPoolExecutor(32 if sys.argv[1] == "1" else 1) as p
     print(*(size for size in pool.map(read_size, range(32)) if size not in (None, 40 << 20)))
 END
 expect_status 0
-check_known_issue expect_equal 'sizes of the incomplete contents' '' "$output"
+expect_equal 'sizes of the incomplete contents' '' "$output"

@@ -1,7 +1,6 @@
 #!/bin/bash
 # One script removes a tree while another removes a directory in it. Both use `rm -rf`, and must succeed, as they do locally.
 # The second one's lock file appears in the directory that the first one has emptied. With trigger=0 they run in turn.
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 mkdir shared
@@ -15,4 +14,4 @@ for round in {1..200}; do
   tgfs rm -rf data/run > /dev/null || failure_count=$((failure_count + 1))
   wait
 done
-check_known_issue expect_equal 'failed removals of 200' 0 $failure_count
+expect_equal 'failed removals of 200' 0 $failure_count
