@@ -56,6 +56,14 @@ the start cannot be told from a first one: `complete_without_paused_nodes.sh` st
 | A rebooted primary whose standby's host is silent | Served after 1.5 s, without groups | Serves nobody without the operator |
 | A start with a fixed port and no expected nodes | 1 s | 1.5 s, and four probes a second to each witness |
 
+`bench/run takeover --nodes 2000 --faults 3` on four cores of a loaded machine, two alternating runs each; p50 in ms. 16,000 nodes were not measured.
+
+| fault | d55b0bcb | now |
+| --- | --- | --- |
+| The primary's host is lost. | 1,753; 1,728 | 1,523; 1,602 |
+| It is killed with its supervisor. | 1,800; 1,737 | 1,686; 1,619 |
+| Both are stopped. | 2,521; 2,524 | 2,488; 2,439 |
+
 ## What the tests found
 
 `TakeoverTest` runs the real state machines and named groups on 2 to 8 hosts, with daemons beside both front ends, cuts, pauses, crashes, full disks, and
@@ -65,6 +73,7 @@ reboots with current, old and empty directories. Adapted to the interfaces of d5
 | --- | --- |
 | `TakeoverTest`, 8 of 1,000 seeds | A primary that crashed during a join's commit restored the entry, and admitted the daemon without a quorum. A local record now marks the unresolved update. |
 | `TakeoverTest`, 1 of 900 seeds | A new standby got a snapshot from an outdated primary, which then stepped down. Neither was a quorum, and neither was empty. |
+| `TakeoverTest`, 1 of 2,100 seeds | Of two hosts, the standby took over during a cut, changed a group and rebooted. The primary never learned of it, and kept the old members. A subscription now has the term of the saved roster. If that is lost too, or the host starts with `--standby-of`, only a daemon can still show the takeover: dropping the groups at each reboot of a standby would lose them to a single fault. |
 | `StandbyTest` | A primary that receives nothing still counted as alive at its witnesses. A probe now says how long its answer is overdue. |
 | `StandbyTest`, seed 14 | A refused join ended a node server that the successor would have admitted. |
 | A tester (a model) | [An ended session's standby](bugs/standby_of_ended_session_deposes_new_one.md), and [two](bugs/removed_standby_restores_old_members.md) [faults](bugs/new_standby_blocks_removal_of_lost_one.md) of the operator's removal |

@@ -55,8 +55,9 @@ struct ReplicaStatus {
 struct Subscription {
   std::string standby_address;
   ReplicaState state;
+  uint64_t restart_epoch = 0;  // As in ReplicaStatus.
 
-  TGFS_FIELDS(standby_address, state)
+  TGFS_FIELDS(standby_address, state, restart_epoch)
 };
 
 // The JournalChanges from here to the next Marker replace all records.

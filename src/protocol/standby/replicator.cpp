@@ -142,8 +142,12 @@ void Replicator::handle_status(LinkId link, const replication::ReplicaStatus& st
 }
 
 void Replicator::accept_standby(LinkId link, const replication::Subscription& subscription) {
-  const auto& [address, state] = subscription;
+  const auto& [address, state, restart_epoch] = subscription;
   if (link == standby_.link) return;
+  // Its saved roster shows that it took over, and so may have confirmed changes, before it lost its journal.
+  if (has_history() && get_term(restart_epoch) > get_term(coordinator_.get_session().epoch) &&
+      check_other_front_end({.epoch = restart_epoch, .front_end_address = address}))
+    return;
   // Invariant: empty state never replaces a standby's, and neither does that of a lower epoch.
   // One of another session takes over by itself if that still has daemons.
   if (state.has_history() && (!has_history() || state.promised_epoch > coordinator_.get_session().epoch)) {

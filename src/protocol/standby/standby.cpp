@@ -214,7 +214,7 @@ void Standby::update_link() {
     link_ = environment_.open_link(daemon_.join_address);
     link_silence_ = {};
     send_frame(environment_, link_,
-               replication::Subscription{daemon_.identity.address, replica_.get_state()});
+               replication::Subscription{daemon_.identity.address, replica_.get_state(), restart_epoch_});
   }
   send_frame(environment_, link_, replication::MarkerQuery{});
 }

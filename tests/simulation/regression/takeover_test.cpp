@@ -292,6 +292,38 @@ TEST(TakeoverTest, GroupNeverReturnsToEarlierMembersAfterExcessFaults) {
   run_seeds(/*has_excess_faults=*/true);
 }
 
+TEST(TakeoverTest, GroupThatARebootedSuccessorHasRemovedDoesNotReturn) {
+  std::optional<TakeoverRun> run;
+  for (uint64_t seed = 0; !run || run->cluster.get_options().machine_count != 2; ++seed)
+    run.emplace(seed, /*is_tracing=*/false, /*has_excess_faults=*/false);
+  FrontEndPair& pair = run->pair;
+  int confirmed_count = 0;
+  const auto count_success = [&](const Status& status) { confirmed_count += status ? 1 : 0; };
+  pair.get_incumbent(0).file_system->make_directory("groups/a", count_success);
+  run->scheduler.run_for(1s);
+  // Neither a daemon nor the primary learns of the takeover.
+  Network& network = run->cluster.get_network();
+  for (HostIndex host = 1; host < run->cluster.get_host_count(); ++host)
+    network.block_route(pair.get_host(1), host);
+  network.isolate_hosts({pair.get_host(1)}, 5s);
+  DaemonProcess& old_primary = pair.get_incumbent(0).process;
+  run->scheduler.run_for(4s);
+  ASSERT_TRUE(pair.get_incumbent(1).is_serving());
+  pair.get_incumbent(1).file_system->remove_directory("groups/a", count_success);
+  ASSERT_EQ(confirmed_count, 2);
+  pair.reboot_host(1, 2s);
+  // The simulated network still has the successor's connections, which a refusal ends.
+  DaemonProcess closed_port(run->scheduler, network, pair.get_host(0));
+  network.register_listener("machine0:0", closed_port);
+  run->scheduler.schedule_after(2200ms, [&] { network.register_listener("machine0:0", old_primary); });
+  run->scheduler.run_for(20s);
+  ASSERT_TRUE(pair.get_incumbent(0).is_serving());
+  EXPECT_FALSE(pair.get_incumbent(0)
+                   .front_end->get_replicator()
+                   .load_records(JournalTable::kNamedGroups)
+                   .contains("a"));
+}
+
 TEST(TakeoverTest, AnyTwoQuorumsIntersect) {
   for (const size_t witness_count : {0, 1, 3, 5}) {
     VoterSet voters{.front_ends = {{1}, {2}}};
