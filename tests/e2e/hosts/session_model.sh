@@ -95,12 +95,18 @@ run_stop() {
   holders[$rank:${labels[$1]}]=1
 }
 
+# Without the other front end and with a dead witness, the front end has no majority, and refuses.
+is_removal_decided() {
+  run_in_session "$1" "$host" remove "$2"
+  ((exit_status == 0)) || has_output 'nor a majority of the witnesses'
+}
+
 run_remove() {
   local node
   choose node n1 n2
   find_node_server "$1" "$node" || return 0
   on_host "$node" kill -KILL "$node_pid"
-  wait_until on_host "$host" "./in_session $1 tgfs remove $node"
+  wait_until is_removal_decided "$1" "$node"
 }
 
 # Keeps a copy of the directory, or ends the session of an earlier copy, which has ended already.
