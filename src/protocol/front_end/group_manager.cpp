@@ -488,10 +488,12 @@ ReadParameters GroupManager::prepare_read(GroupHandle id, const OpenHandle& hand
       });
     };
   }
-  // Other clients may share the first read, which must not get the short deadline of a call that has waited.
-  if (handle.write_wait > SharedCall{.timeout = options.timeout}.get_max_delay())
-    first_reads_.discard_stored_read(id);
   parameters.first_read = first_reads_.take_read(id, parameters.operation);
+  // A first read that other clients share must not start with the short deadline of a call that has waited.
+  if (const auto& read = parameters.first_read;
+      read && !read->has_started && read->holder_count > 1 &&
+      handle.write_wait > SharedCall{.timeout = options.timeout}.get_max_delay())
+    first_reads_.discard_read(std::exchange(parameters.first_read, nullptr));
   if (parameters.first_read) parameters.deadlines.node = parameters.first_read->node_deadline;
   return parameters;
 }
