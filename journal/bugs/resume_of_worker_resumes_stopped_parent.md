@@ -6,6 +6,7 @@
 
 **Cause.** Every parent that rested in its own SIGSTOP counted as a wrapper.
 
-**Fix.** The row of the stop records whether the parent was stopped before it.
+**Fix.** The row of the stop records whether the parent was stopped before it. A process that is not stopped has no wrappers to
+resume (`resume_of_running_worker_resumes_parent.sh`).
 
 **Test.** `tests/cases/leases/resume_of_worker_resumes_stopped_parent.sh`.

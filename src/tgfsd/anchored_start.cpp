@@ -25,7 +25,8 @@ Status check_response(const process::AnchorPeer& anchor) {
 
 }  // namespace
 
-std::optional<int> run_below_anchor(std::vector<std::string> arguments, const DaemonOptions& options) {
+std::optional<int> run_below_anchor(std::vector<std::string> arguments, const DaemonOptions& options,
+                                    std::string& warning) {
   auto anchor = process::connect_to_anchor();
   if (anchor && anchor->pid == getppid()) apply_settings_variable();
   const auto exports = parse_exports(options.exports);
@@ -37,8 +38,8 @@ std::optional<int> run_below_anchor(std::vector<std::string> arguments, const Da
                .and_then([&] { return check_anchor_context(anchor->pid, *exports, session_paths); })
                .and_then(process::connect_to_anchor);
   if (!anchor) {
-    print_error(fmt::format("running without the tracing anchor, so Yama refuses the stacks: {}",
-                            anchor.error().message));
+    warning = "running without the tracing anchor, so Yama refuses the stacks: " + anchor.error().message;
+    print_error(warning);
     return std::nullopt;
   }
   std::error_code error;

@@ -11,7 +11,9 @@
 namespace tgfs {
 
 // If the ranks of this host have an anchor, has it run the node server with `arguments`, and returns that
-// one's exit status. Returns nothing if this process should be the node server itself.
-std::optional<int> run_below_anchor(std::vector<std::string> arguments, const DaemonOptions& options);
+// one's exit status. Returns nothing if this process should be the node server itself, and sets `warning` if
+// it cannot use an anchor.
+std::optional<int> run_below_anchor(std::vector<std::string> arguments, const DaemonOptions& options,
+                                    std::string& warning);
 
 }  // namespace tgfs

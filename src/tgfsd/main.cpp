@@ -87,7 +87,7 @@ StopHolder adopt_earlier_stops(const DaemonSettings& settings, uint64_t incarnat
   return identity;
 }
 
-Status run_daemon(const DaemonOptions& options) {
+Status run_daemon(const DaemonOptions& options, const std::string& anchor_warning) {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);  // A write beyond `ulimit -f` then fails with EFBIG.
   raise_descriptor_limit();
@@ -101,6 +101,7 @@ Status run_daemon(const DaemonOptions& options) {
   if (options.is_local_session && options.mode == DaemonMode::kNode) std::getchar();
   auto settings = load_settings(options, startup);
   if (!settings) return forward_error(settings);
+  if (!anchor_warning.empty()) log_event("{}", anchor_warning);
   // The fork thread closes its copy of the log, which would block once that file system hangs.
   if (settings->config.plugins && options.mode != DaemonMode::kSimulation)
     std::ignore = prepare_isolated_forks();
@@ -145,12 +146,13 @@ int main(int argument_count, char** arguments) {
   const auto options = tgfs::parse_daemon_arguments(argument_count, arguments);
   if (!options) return options.error();
   tgfs::open_standard_streams();
+  std::string anchor_warning;
   if (options->mode == tgfs::DaemonMode::kNode) {
     if (const auto exit_status =
-            tgfs::run_below_anchor({arguments + 1, arguments + argument_count}, *options))
+            tgfs::run_below_anchor({arguments + 1, arguments + argument_count}, *options, anchor_warning))
       return *exit_status;
   }
-  const tgfs::Status status = tgfs::run_daemon(*options);
+  const tgfs::Status status = tgfs::run_daemon(*options, anchor_warning);
   if (!status && !status.error().message.empty()) tgfs::print_error(status.error().message);
   return status ? EXIT_SUCCESS : EXIT_FAILURE;
 }

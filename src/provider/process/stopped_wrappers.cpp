@@ -54,7 +54,11 @@ bool has_stopped_parent(const Process& process) {
 
 Status resume_with_wrappers(const Process& process) {
   std::vector<std::shared_ptr<Process>> wrappers;
-  for (auto parent = open_parent(process); parent && has_stopped_itself(**parent);
+  // A wrapper stops itself only after its child.
+  const char state =
+      read_thread_status_without_mutex(process, process.get_pid()).value_or(ThreadStatus()).state;
+  const bool may_be_stopped = state != 'R' && state != 'S';
+  for (auto parent = open_parent(process); may_be_stopped && parent && has_stopped_itself(**parent);
        parent = open_parent(*wrappers.back()))
     wrappers.push_back(*parent);
   return process.send_signal(SIGCONT).map([&] {

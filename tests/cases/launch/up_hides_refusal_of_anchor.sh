@@ -4,7 +4,6 @@
 # node server is the anchor's child.
 # user: root
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 use_mock_yama
@@ -14,4 +13,4 @@ wait_until grep -qx sleep "/proc/${rank_pids[0]}/comm"
 start_session --export "data=$PWD/data"
 if pgrep --parent "$(pgrep -x tgfs-anchor)" tgfsd; then exit 0; fi
 output+=$(tgfs read nodes/login/system/log)
-check_known_issue expect_output 'anchor|Yama'
+expect_output 'anchor|Yama'

@@ -2,7 +2,6 @@
 # A rank has a worker process, and stops itself with raise(SIGSTOP) to wait for a debugger. A user writes `resume` to the
 # worker, which was never stopped. The rank, which no command has named, stays stopped.
 # With trigger=0 the worker gets no command.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program << 'EOF'
@@ -21,4 +20,4 @@ if ((trigger)); then
   expect_status 0
 fi
 sleep 1
-check_known_issue expect_equal 'state of the rank' T "$(get_states "${rank_pids[0]}")"
+expect_equal 'state of the rank' T "$(get_states "${rank_pids[0]}")"
