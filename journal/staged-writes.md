@@ -20,6 +20,9 @@ a replacement, in two phases for a group, and `install_content` never empties th
 | Split calls of two appenders | Always commit the other's parts; only if it has been idle since this call began | The first interleaves records of 6 MiB. With the second, the mount orders the calls of one thread. Two threads that alternate calls of exactly 1 MiB send the requests of two split calls, and may be reordered. |
 | `ftruncate` after an append to a group | Keep the append; remove all; remove the only one | `test_programs.py` requires that such a rollback changes nothing. Removing all would drop confirmed lines. |
 
+`InterleavedRun` in `test_write_model.py` fails on d55b0bcb in each of its first four runs. It leaves out the combinations in a shared directory that
+[remain](#what-remains), and writes at an offset over appended bytes.
+
 ## Cost
 
 Four simulated nodes on ext4, on 4 cores of a loaded machine (load average 38). Three alternating runs, in ms.
@@ -52,7 +55,8 @@ the whole file can meet. An interrupted commit leaves a mix of both contents, wh
 | `RWF_APPEND` as the first write after `O_TRUNC` precedes a job's line | Both lines are now kept. The kernel resets the size after the reply to the open, and sends the request of a `pwrite` at 0 ([shown on bindfs](remaining-file-losses.md)). Treating that as an append would misplace each later write. |
 | A job's append during a commit on tmpfs, Btrfs or a network file system, or the first since the open | They have no collapse or no reliable lock, and Linux has no conditional truncation. Members that share such a file can also repeat bytes. |
 | A file that several members share gets an append once for each | Not built. An election needs a marker that all hosts see: a file, an attribute or a lock, none of which every file system has. The losers would report `ok` before the winner has written, and a library's open has no request to hold it in. |
-| A rewrite through another node, by another name or at the same instant, follows the new content if the old one is its prefix | The node sees the same file as after an append. Ordering all writes of one name in the front end would let a hung node delay the others. |
+| A rewrite through another node, by another name, at the same instant or before a front end's crash, follows the new content if the old one is its prefix | The node sees the same file as after an append. Ordering all writes of one name in the front end would let a hung node delay the others. |
+| `cat MEMBER >> GROUP` does not end while another descriptor keeps appending | Each such append commits the repeated bytes first, to keep the order, and `cat` reads them. Letting it overtake them was not tried. |
 | Bash and gfortran ignore a failed commit at `close` | [As on any FUSE file system](remaining-file-losses.md). Appends now fail in `write`. |
 | `sendfile` after `SEEK_END`; on Linux 6.1, a close beside a pending write | The kernel [answers the first without a request](mount-page-cache.md), and holds the second on its inode lock. A group's close must commit, so it cannot use `FOPEN_NOFLUSH`. |
 | A sequential read can miss an overwrite of the last 200 ms | Not attempted. Checking each buffered read costs the round trip that the read-ahead saves. |

@@ -146,6 +146,7 @@ struct WriteRequest {
   bool is_deferred = false;      // This kCommit follows the return of the last close.
   bool is_unused =
       false;  // The descriptor of this commit has had no call but closes, so no copy has started.
+  bool may_have_reader = false;     // Another node may have an unfinished reader of this file.
   bool should_undo_append = false;  // This kDiscard removes the open's appends, unless others follow them.
   bool is_append_only = false;      // For kOpen.
   std::optional<uint64_t> expected_size;  // kResize fails with ESPIPE if the file has another size.
@@ -174,9 +175,9 @@ struct WriteRequest {
 
   TGFS_FIELDS(data, mode, offset, creation_permissions, should_truncate, should_sync, needs_replacement,
               sequence_number, is_continuation, needs_earlier_requests, may_stage, may_end_call,
-              may_repeat_file, is_deferred, is_unused, should_undo_append, is_append_only, expected_size,
-              creation_token, range_size, confirmed_append_size, other_rewrites, modification_seconds,
-              modification_nanoseconds, lease_owner, open_lease_owners)
+              may_repeat_file, is_deferred, is_unused, may_have_reader, should_undo_append, is_append_only,
+              expected_size, creation_token, range_size, confirmed_append_size, other_rewrites,
+              modification_seconds, modification_nanoseconds, lease_owner, open_lease_owners)
 };
 
 enum class OpenMode : uint8_t {

@@ -97,8 +97,9 @@ Status FileWriter::commit_before_read() {
 Status FileWriter::prepare_commit(const WriteRequest& request) {
   if (!replacement_) return {};
   state_->commit_earlier_appends();
-  return replacement_->prepare_commit(request, !has_data(request.mode) && !request.is_unused &&
-                                                   state_->has_unfinished_reader(abandoned_reader_count_));
+  return replacement_->prepare_commit(
+      request, !has_data(request.mode) && !request.is_unused &&
+                   (request.may_have_reader || state_->has_unfinished_reader(abandoned_reader_count_)));
 }
 
 Status FileWriter::commit_writes(const WriteRequest& request) {

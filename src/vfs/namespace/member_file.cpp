@@ -36,6 +36,11 @@ class MemberFile final : public GeneratedFile {
     group_.get_read_aheads().release_expired_buffers();
     if (!is_single_real_file()) return GeneratedFile::read(offset, size, std::move(on_done));
     if (state_.is_truncation_pending) return on_done(ChunkedContent());
+    on_done = [this, self = shared_from_this(), size,
+               reply = std::move(on_done)](Result<ChunkedContent> content) {
+      group_.get_unfinished_reads().record_read(traits_.name_hash, content && content->size() < size);
+      reply(std::move(content));
+    };
     const uint64_t write_count = group_.get_ended_write_count();
     if (std::exchange(read_ahead_write_count_, write_count) != write_count) read_ahead_ = {};
     if (std::optional<Chunks> chunks = read_ahead_.take_bytes(offset, size)) {
@@ -404,10 +409,11 @@ void resolve_file_traits(GroupService& service, const Path& path, int flags, boo
   traits.has_explicit_quorum = path.options.quorum.is_explicit;
   if ((flags & kNameFlag) != 0) return on_done(check_name_path(path, flags).map([&] { return traits; }));
   traits.may_create = !get_implied_attributes(kind);
+  if (traits.may_create && !path.components.empty())
+    traits.name_hash = compute_digest(path.components.back().text).low;
   if (traits.may_create && is_opened_for_writing(flags)) {
     if (const Status status = check_range_options(path, flags); !status)
       return on_done(forward_error(status));
-    if (!path.components.empty()) traits.name_hash = compute_digest(path.components.back().text).low;
     if (path.options.has_offset) traits.write_offset = path.options.range.offset;
   }
   traits.is_followed = !is_merged_path(path) && has_literal_component(path, 2, "follow");

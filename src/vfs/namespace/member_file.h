@@ -17,7 +17,7 @@ struct MemberFileTraits {
   bool has_events = false;               // They are the `events` of processes.
   std::optional<uint64_t> write_offset;  // The option `offset`.
   std::optional<Error> pin_error;        // In a named group, why a member's file was not opened.
-  uint64_t name_hash = 0;                // Of the last component of a path that is open for writing.
+  uint64_t name_hash = 0;                // Of the last component of a real file's path.
 
   TGFS_FIELDS(flags, is_group, kind, may_create, has_explicit_quorum, is_followed, is_uploaded, has_events,
               write_offset, pin_error, name_hash)

@@ -388,6 +388,8 @@ void MountWriter::send_request(WriteRequest request, Callback<Report> on_done) {
     request.sequence_number = ++sequence_number_;
   request.needs_earlier_requests = true;
   request.is_unused = !may_be_copy_;
+  request.may_have_reader =
+      size_ > 0 && group_.get_unfinished_reads().has_unfinished_read(traits_.name_hash, start_read_count_);
   if (is_replacing_ || request.mode == WriteMode::kCommit)
     request.other_rewrites = group_.get_rewrites().list_rewrites(traits_.name_hash, start_rewrite_count_);
   if (is_replacing_ && !traits_.is_group && request.offset == 0 && !request.data.empty())

@@ -105,6 +105,7 @@ class MountWriter {
   const ScopedGroup& group_;
   const MemberFileTraits& traits_;
   const uint64_t start_rewrite_count_ = group_.get_rewrites().get_total_count();
+  const uint64_t start_read_count_ = group_.get_unfinished_reads().get_read_count();
   std::deque<std::pair<Call, Callback<void>>> calls_;  // The first one is running.
   int open_flags_ = 0;
   uint64_t sequence_number_ = 0;

@@ -7,6 +7,7 @@
 #include "vfs/namespace/read_ahead.h"
 #include "vfs/namespace/recent_rewrites.h"
 #include "vfs/namespace/result_store.h"
+#include "vfs/namespace/unfinished_reads.h"
 
 namespace tgfs {
 
@@ -25,6 +26,7 @@ struct FileContext {
   ReadAheadSet read_aheads;
   MergedResults merged_results;
   RecentRewrites rewrites;
+  UnfinishedReads unfinished_reads;
   uint64_t ended_write_count = 0;  // Of the writes that may have changed a real file.
 };
 
@@ -46,6 +48,7 @@ class ScopedGroup {
   ReadAheadSet& get_read_aheads() const { return context_.lock()->read_aheads; }
   MergedResults& get_merged_results() const { return context_.lock()->merged_results; }
   RecentRewrites& get_rewrites() const { return context_.lock()->rewrites; }
+  UnfinishedReads& get_unfinished_reads() const { return context_.lock()->unfinished_reads; }
   uint64_t get_ended_write_count() const { return context_.lock()->ended_write_count; }
   void record_write_end() const { ++context_.lock()->ended_write_count; }
 

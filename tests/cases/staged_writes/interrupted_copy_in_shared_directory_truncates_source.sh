@@ -3,7 +3,6 @@
 # source must keep its content. Only the source's node knows of the reader, so the others commit the prefix to the same
 # file. With trigger=0 the group includes the source's node.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir shared
@@ -15,5 +14,5 @@ has_written() { (($(awk '$1 == "wchar:" {print $2}' "/proc/$copy_pid/io") > 1000
 wait_until has_written
 kill -TERM $copy_pid
 wait $copy_pid || true
-check_known_issue expect_equal 'size of the source' 104857600 "$(stat -c %s shared/model.bin)"
+expect_equal 'size of the source' 104857600 "$(stat -c %s shared/model.bin)"
 cmp original shared/model.bin

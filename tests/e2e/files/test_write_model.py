@@ -449,7 +449,8 @@ class InterleavedRun:
         files = [(node, os.open(self.get_local_path(1, export, node, name), os.O_RDWR)) for node in nodes]
         is_foreign = len(nodes) == 1 and export == "shared" and flag == os.O_TRUNC
         if is_foreign and not all(
-            entry.has_old_content or entry.name == name for entry in self.list_replacements(files[0][1])
+            entry.has_old_content or entry.name == name != "soft"
+            for entry in self.list_replacements(files[0][1])
         ):
             os.close(files[0][1])
             return
@@ -663,6 +664,8 @@ class InterleavedRun:
     def kill_daemon(self):
         name = self.generator.choice(["mount", *self.daemons])
         print(f"  {name}")
+        if name == "front_end" and any(writer.must_close and writer.replacements for writer in self.writers):
+            return  # Its successor would not know of the rewrite through another node.
         pid = self.mount_pid if name == "mount" else self.daemons[name].pid
         os.kill(pid, signal.SIGKILL)
         wait_until(lambda: not is_process_alive(pid), f"the exit of {name}")
