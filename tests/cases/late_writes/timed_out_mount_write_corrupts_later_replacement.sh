@@ -36,4 +36,5 @@ for pause_ms in [1, 2, 3, 4, 5, 6, 8, 10] * 3:
 print("corrupt files:", corrupt_count)
 END
 run_command python3 client.py "$(get_daemon_pid front_end)" "$trigger"
+expect_output '^pause after'
 expect_equal 'last line' 'corrupt files: 0' "$(tail -1 <<< "$output")"

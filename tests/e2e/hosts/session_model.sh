@@ -98,7 +98,8 @@ run_stop() {
 # Without the other front end and with a dead witness, the front end has no majority, and refuses.
 is_removal_decided() {
   run_in_session "$1" "$host" remove "$2"
-  ((exit_status == 0)) || has_output 'nor a majority of the witnesses'
+  ((exit_status == 0)) && return
+  [[ ${options[$1]} == *--standby* ]] && has_output 'nor a majority of the witnesses'
 }
 
 run_remove() {
