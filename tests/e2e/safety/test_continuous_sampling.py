@@ -46,6 +46,8 @@ def check_results_under_sampling(session, command, variables, select_result):
     assert {"stack", "thread_stacks", "registers", "status"} <= set(names)
     sample_counts = collections.Counter()
     for _ in range(50):
+        # Under load, the readers that start last can miss a whole run.
+        names.sort(key=lambda name: sample_counts[name])
         process = start_program()
         with ThreadPoolExecutor(len(names)) as executor:
             list(executor.map(sample_until_exit, [process] * len(names), names))
