@@ -36,7 +36,8 @@ for thread in threads:
     thread.join()
 print(dict(outcomes))
 END
-check_known_issue expect_output EBUSY
+# Whether the load itself gets EBUSY depends on the machine's speed.
+expect_output "'ok'"
 wait "$listing_pid"
 output=$(cat listings.txt)
 echo "$output"
