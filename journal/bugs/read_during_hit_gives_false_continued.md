@@ -9,3 +9,5 @@
 **Fix.** The hold lasts for `events` while its marker is pending.
 
 **Test.** `tests/cases/breakpoints/read_during_hit_gives_false_continued.sh`.
+
+**Open.** The case has since failed in one of three runs, so it is an expected failure again.
