@@ -340,4 +340,3 @@ SECTIONS {
     *libcrypto.a:libcrypto-lib-x86_64cpuid.o(.text)
   }
 } INSERT BEFORE .text;
-[time 15:28]
