@@ -17,10 +17,13 @@ function(tgfs_add_module name)
 endfunction()
 
 # Builds the current directory's sources as the GoogleTest program <name>_test, linked to the other arguments.
+# The variable `unit_test_properties` holds further properties of its tests.
 function(tgfs_add_unit_test name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock GTest::gtest_main)
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
-  add_test(NAME ${name}_test COMMAND ${name}_test)
+  # Each test has its own process, so that a crash or a timeout names it.
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. NO_PRETTY_TYPES NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST
+                       DISCOVERY_TIMEOUT 120 PROPERTIES TIMEOUT 400 ${unit_test_properties})
 endfunction()

@@ -14,6 +14,7 @@ foreach(target blocking_target reloading_target transfer_target stack_target sta
                                              LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
 endforeach()
 
+set(unit_test_properties PROCESSORS 4)  # The targets spin.
 tgfs_add_unit_test(process tgfs_process)
 add_dependencies(process_test blocking_target reloading_target transfer_target stack_target stack_target_library)
 target_compile_definitions(process_test PRIVATE TARGET_PROGRAM="$<TARGET_FILE:stack_target>"
@@ -21,10 +22,6 @@ target_compile_definitions(process_test PRIVATE TARGET_PROGRAM="$<TARGET_FILE:st
                                                 RELOADING_PROGRAM="$<TARGET_FILE:reloading_target>"
                                                 TRANSFER_PROGRAM="$<TARGET_FILE:transfer_target>"
                                                 TARGET_LIBRARY="$<TARGET_FILE:stack_target_library>")
-# Under a sanitizer, this program takes twice as long as any other.
-add_test(NAME process_test_second_shard COMMAND process_test)
-set_tests_properties(process_test PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=2;GTEST_SHARD_INDEX=0")
-set_tests_properties(process_test_second_shard PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=2;GTEST_SHARD_INDEX=1")
 add_test(NAME disturbance_without_perf_events
          COMMAND python3 ${PROJECT_SOURCE_DIR}/tests/e2e/without_new_system_calls.py $<TARGET_FILE:process_test>
                  --gtest_filter=DisturbanceTest.EndsNoCallOfRunningThread)

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <gmock/gmock.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -26,7 +27,8 @@ class Target {
     group_id_ = fork();
     if (group_id_ == 0) {
       setpgid(0, 0);
-      std::signal(SIGTSTP, SIG_DFL);  // A shell ignores it in a command substitution.
+      prctl(PR_SET_PDEATHSIG, SIGKILL);  // After a crash of the test, ctest waits for every holder of stderr.
+      std::signal(SIGTSTP, SIG_DFL);     // A shell ignores it in a command substitution.
       dup2(descriptors[1], STDOUT_FILENO);
       execl("/bin/sh", "sh", "-c", command.c_str(), nullptr);
       _exit(127);

@@ -1,4 +1,6 @@
 // What a node server keeps between reads never changes an answer, and ends with its process.
+#include <fstream>
+
 #include "base/common/memory_budget.h"
 #include "base/common/polling_round.h"
 #include "fixture.h"
@@ -69,12 +71,20 @@ TEST_F(PreparedTargetTest, NamesEqualCodeThatHasReplacedALibrary) {
 class ReplacedLibraryTest : public ProviderTest, public testing::WithParamInterface<const char*> {};
 
 TEST_P(ReplacedLibraryTest, NamesTheLibraryThatWasLoadedAtTheSnapshot) {
+  std::ofstream exponent_file(directory_ + "/wait_exponent");
+  const auto write_exponent = [&](int exponent) {
+    exponent_file.seekp(0).put(static_cast<char>(exponent)).flush();
+  };
+  write_exponent(0);
   const Target target =
       start_copy(fmt::format("objcopy -R .note.gnu.build-id --redefine-sym "
                              "call_from_library=call_from_renamed library.so second.so && "
                              "exec '{}' {} ./library.so ./second.so",
                              RELOADING_PROGRAM, GetParam()));
-  for (int index = 0, count = 0; count < 500; ++index) {
+  for (int index = 0, count = 0, miss_count = 0; count < 500; ++index) {
+    // A read that outlasts the wait is repeated with a stop, which finds a sleeping target only in the
+    // loader. So the wait doubles after every 4 successive reads outside of the libraries.
+    write_exponent(std::min(miss_count++ / 4, 10));
     // A first read has the longest time between its snapshot and its reading of the mappings.
     if (index % 4 == 0) provider_ = create_real_process_provider("test-node");
     const std::string stack = read_path(target.get_path("stack"));
@@ -83,6 +93,7 @@ TEST_P(ReplacedLibraryTest, NamesTheLibraryThatWasLoadedAtTheSnapshot) {
     ASSERT_THAT(stack,
                 testing::ContainsRegex("\nmain\ncall_from_(library\n.*briefly<0>|renamed\n.*briefly<1>)"));
     ++count;
+    miss_count = 0;
   }
 }
 

@@ -1,8 +1,8 @@
 // Usage: reloading_target MODE FIRST_LIBRARY SECOND_LIBRARY
 // Spins below a function of the first library. After a SIGUSR1, it puts the second library's code at the same
 // address as MODE says, and spins below that. Writes its PID before each spin. A mode that starts with
-// `alternate` switches all the time. With `sleep` it sleeps instead, and with `fault` another thread keeps
-// faulting.
+// `alternate` switches all the time, and the byte in ./wait_exponent scales the interval by a power of 2.
+// With `sleep` it sleeps instead, and with `fault` another thread keeps faulting.
 // The mode `poll_fault` keeps the first library, and wakes all the time.
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -43,7 +43,8 @@ void spin_until_signal() {
 
 bool is_sleeper = false;
 constexpr Clock::duration kMinWaitTime = std::chrono::microseconds(300);
-Clock::duration wait_time = std::chrono::milliseconds(100);
+constexpr Clock::duration kMaxWaitTime = std::chrono::milliseconds(100);
+Clock::duration wait_time;
 
 template <int LibraryIndex>
 void wait_briefly() {
@@ -60,6 +61,12 @@ void fault_forever() {
 
 Function find_function(void* library) {
   return reinterpret_cast<Function>(dlsym(library, "call_from_library"));
+}
+
+uint8_t read_wait_exponent() {
+  static const int descriptor = open("wait_exponent", O_RDONLY);
+  uint8_t exponent = 0;
+  return pread(descriptor, &exponent, 1, 0) == 1 ? exponent : 0;
 }
 
 std::vector<Range> list_mappings(const std::string& path) {
@@ -91,11 +98,13 @@ int main(int /*argument_count*/, char** arguments) {
   const std::string mode = arguments[1];
   is_sleeper = mode.find("sleep") != std::string::npos;
   if (mode.ends_with("fault")) std::thread(fault_forever).detach();
+  Clock::duration base_wait_time = kMaxWaitTime;
   for (int index = 0; mode.starts_with("alternate"); ++index) {
     const Clock::time_point start_time = Clock::now();
     void* library = dlopen(arguments[2 + index % 2], RTLD_NOW);
     // On a slow machine, nearly every snapshot would otherwise be in the loader.
-    wait_time = std::clamp(4 * (Clock::now() - start_time), kMinWaitTime, wait_time);
+    base_wait_time = std::clamp(4 * (Clock::now() - start_time), kMinWaitTime, base_wait_time);
+    wait_time = std::min(base_wait_time * (1 << read_wait_exponent()), kMaxWaitTime);
     if (index == 0) dprintf(STDOUT_FILENO, "%d\n", getpid());
     find_function(library)(index % 2 == 0 ? wait_briefly<0> : wait_briefly<1>);
     dlclose(library);
