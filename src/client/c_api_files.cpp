@@ -34,6 +34,7 @@ tgfs_file* tgfs_open(tgfs_session* session, const char* path, int flags) {
           protocol::RemoteFile::open(channel, path, flags, std::nullopt, std::move(on_done));
         });
     if (!remote) return forward_error(remote);
+    (*remote)->record_open_return();
     return new tgfs_file{session->connection, std::move(*remote)};
   });
 }

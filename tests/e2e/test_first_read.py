@@ -2,9 +2,14 @@
 
 import json
 import os
+import signal
+import threading
+import time
+
+import pytest
 
 import tgfs
-from tgfs_testing import generate_workload, parse_rank_set
+from tgfs_testing import generate_workload, parse_rank_set, wait_until
 
 READ_AT_OPEN = 1 << 29
 
@@ -27,6 +32,38 @@ def test_first_read_shows_a_write_that_followed_the_open(cluster):
             control.write_command("step")
             cluster.model.step()
             cluster.model.check_stacks(stacks.read_json())
+
+
+@pytest.mark.parametrize("interface", ["mount", "library"])
+def test_delay_of_the_front_end_does_not_cost_the_sample(cluster, interface):
+    (front_end,) = cluster.get_daemons("front_end")
+    path = cluster.get_job_path("stack")
+
+    def has_read_sample():
+        """Return False also if this process itself was too slow to call the read in time."""
+        resume_timer = threading.Timer(0.05, os.kill, (front_end.pid, signal.SIGCONT))
+        with client.open_file(path) if interface == "library" else cluster.open_group(path) as stacks:
+            os.kill(front_end.pid, signal.SIGSTOP)
+            resume_timer.start()
+            first, second = (json.loads(stacks.read_bytes()) for _ in range(2))
+        resume_timer.join()
+        cluster.model.check_stacks(first)
+        return second["operation"] > first["operation"] + 1  # The open's number follows that of its sample.
+
+    with tgfs.Session(cluster.session_directory) as client:
+        wait_until(has_read_sample, "a first read with the open's sample")
+
+
+@pytest.mark.parametrize("interface", ["mount", "library"])
+def test_late_first_read_is_fresh(cluster, interface):
+    path = cluster.get_job_path("stack")
+    with (
+        tgfs.Session(cluster.session_directory) as client,
+        client.open_file(path) if interface == "library" else cluster.open_group(path) as stacks,
+    ):
+        earlier_operation = cluster.read_job_file("status", ranks="0")["operation"]
+        time.sleep(0.011)
+        assert json.loads(stacks.read_bytes())["operation"] > earlier_operation
 
 
 def test_counts_only_omits_nothing_but_the_members(cluster):

@@ -17,6 +17,11 @@ struct AdmissionRequest {
   Duration timeout{};
   bool is_metadata = false;  // A lookup or `status`, which never waits for the reads of other files.
   RangeSet targets;
+  Duration healthy_trip_duration{};  // As in SharedCall.
+
+  SharedCall make_shared_call(const Digest& key) const {
+    return {key, call_time, timeout, healthy_trip_duration};
+  }
 };
 
 class AdmissionControl {

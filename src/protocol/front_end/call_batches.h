@@ -51,7 +51,7 @@ class CallBatches {
     const Call& call = waiting_.at(admitted).second;
     if (!ticket || !call.batch_key)
       return run_batch_(ticket, {std::move(waiting_.extract(admitted).mapped().second)});
-    const Duration max_delay = SharedCall{.timeout = call.admission.timeout}.get_max_delay();
+    const Duration max_delay = call.admission.make_shared_call(call.key).get_max_delay();
     auto next = waiting_.lower_bound({admitted.batch_key, admitted.lane, admitted.call_time - max_delay});
     const Position last{admitted.batch_key, admitted.lane, next->first.call_time + max_delay, UINT64_MAX};
     std::vector<Call> calls;

@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kMaxReadPathCount = 1024;
 // Holds the few stacks of a real node of a hung job. See journal/one-round-trip.md.
 constexpr uint64_t kMinAttachedBytes = 8 << 10;
+// How long a sample awaits a read call that is in time at its client, but delayed in tgfs or in the network.
+constexpr Duration kMaxRetentionDuration = std::chrono::seconds(1);
 
 // Returns the file's name if `path` names one generated file of ranks. A group below `proc/` may include the
 // caller, which a node recognizes only by the descriptor that it waits on.
@@ -94,6 +96,7 @@ std::shared_ptr<FirstRead> FirstReads::begin_read(const Path& path, OpenMode mod
   if (mode != OpenMode::kRead || (!is_requested && (pending_write_count_ > 0 || !is_rank_stack_file(path)))) {
     return nullptr;
   }
+  discard_overdue_reads();
   const TimePoint node_deadline = coordinator_.compute_deadlines(options.timeout).node;
   const Duration time_limit = node_deadline - coordinator_.get_time();
   auto read = std::make_shared<FirstRead>(
@@ -138,9 +141,28 @@ void FirstReads::store_read(GroupHandle handle, std::shared_ptr<FirstRead> read,
   if (!read || read->is_beyond_budget || !matches_membership(*read, membership)) return;
   if (read->write_count.value_or(ended_write_count) != ended_write_count) return;
   ++read->holder_count;
-  const TimePoint expiry = coordinator_.get_time() + (read->write_count ? kMaxFirstReadDelay : timeout);
+  const TimePoint now = coordinator_.get_time();
+  const TimePoint expiry =
+      now +
+      (read->write_count ? std::clamp(timeout / 4, kMaxFirstReadDelay, kMaxRetentionDuration) : timeout);
   stored_reads_[handle] = {std::move(read),
-                           coordinator_.start_timer(expiry, [this, handle] { discard_stored_read(handle); })};
+                           coordinator_.start_timer(expiry, [this, handle] { discard_stored_read(handle); }),
+                           now};
+}
+
+void FirstReads::set_read_delay(GroupHandle handle, Duration delay) {
+  if (const auto position = stored_reads_.find(handle); position != stored_reads_.end())
+    position->second.read_delay = delay;
+}
+
+void FirstReads::discard_overdue_reads() {
+  if (resources_.budget->get_used_bytes() <= resources_.budget->get_limit_bytes() / 4 * 3) return;
+  std::vector<GroupHandle> handles;
+  for (const auto& [handle, stored] : stored_reads_) {
+    if (stored.read->write_count && coordinator_.get_time() - stored.store_time > kMaxFirstReadDelay)
+      handles.push_back(handle);
+  }
+  for (const GroupHandle handle : handles) discard_stored_read(handle);
 }
 
 void FirstReads::discard_read(const std::shared_ptr<FirstRead>& read) {
@@ -151,9 +173,13 @@ void FirstReads::discard_read(const std::shared_ptr<FirstRead>& read) {
 std::shared_ptr<FirstRead> FirstReads::take_read(GroupHandle handle, const ReadOperation& operation) {
   const auto position = stored_reads_.find(handle);
   if (position == stored_reads_.end()) return nullptr;
+  const StoredRead& stored = position->second;
+  const TimePoint now = coordinator_.get_time();
+  // Invariant: this is no less than the time from the open's return to the read's call.
+  const bool is_immediate = stored.read_delay.value_or(now - stored.store_time) <= kMaxFirstReadDelay;
   // The timer may be overdue, if this process was paused.
-  const bool has_expired = coordinator_.get_time() > std::min(position->second.expiry_timer.first,
-                                                              position->second.read->report_expiry);
+  const bool has_expired = now > stored.expiry_timer.first ||
+                           (!is_immediate && (stored.read->write_count || now > stored.read->report_expiry));
   std::shared_ptr<FirstRead> read = remove_read(handle);
   // Invariant: a read shows every write that returned before its call. The sample may precede a write that
   // was pending at the start of the open, or was issued after it.

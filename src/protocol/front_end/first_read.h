@@ -73,6 +73,8 @@ class FirstReads {
   // Returns the stored read of `handle` if it can stand for `operation`. Unless it has started, the receiver
   // starts it.
   std::shared_ptr<FirstRead> take_read(GroupHandle handle, const ReadOperation& operation);
+  // See GroupService::set_read_delay.
+  void set_read_delay(GroupHandle handle, Duration delay);
   void discard_stored_read(GroupHandle handle) { discard_read(remove_read(handle)); }
 
   uint64_t get_ended_write_count() const { return write_count_ - pending_write_count_; }
@@ -83,10 +85,14 @@ class FirstReads {
   struct StoredRead {
     std::shared_ptr<FirstRead> read;
     Coordinator::TimerId expiry_timer;
+    TimePoint store_time;
+    std::optional<Duration> read_delay;  // As the client has measured it.
   };
 
   // Returns whether this is the first read of `path` with its filter.
   bool record_path(const Path& path);
+  // Under memory pressure, no sample is kept for a read call that is delayed on its way.
+  void discard_overdue_reads();
   std::shared_ptr<FirstRead> remove_read(GroupHandle handle);
 
   Coordinator& coordinator_;

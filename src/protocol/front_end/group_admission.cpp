@@ -48,13 +48,15 @@ void GroupManager::submit_open(const Path& path, Callback<SharedOpen> on_done) {
                          .on_done = std::move(on_done)};
   if (!is_shareable_path(path)) return open_batches_.add_call(std::move(call));
   call.key = compute_sharing_key(path);
+  call.admission.healthy_trip_duration =
+      trip_durations_.estimate_duration(call.admission.targets.size(), path.options.timeout);
   call.batch_key = can_batch_open(path)
                        ? compute_sharing_key(make_batch_path(path), call.admission.is_metadata)
                        : call.key;
   // A call that has to wait for its admission meets its equals there.
   if (admission_.has_waiting_request(admission_.select_lane(call.admission)))
     return open_batches_.add_call(std::move(call));
-  const SharedCall shared_call{call.key, call.admission.call_time, path.options.timeout};
+  const SharedCall shared_call = call.admission.make_shared_call(call.key);
   Callback<SharedOpen> on_result = std::exchange(call.on_done, nullptr);
   shared_opens_.join_trip(
       shared_call,
@@ -79,8 +81,13 @@ void GroupManager::run_open_batch(const Result<AdmissionControl::Ticket>& ticket
     path = replace_selected_ranks(make_batch_path(std::move(path)), ranks);
   }
   run_open(path, OpenMode::kRead, is_batch,
-           [this, ticket = *ticket, calls = std::move(calls)](const Result<SharedOpen>& open) {
+           [this, ticket = *ticket, calls = std::move(calls),
+            start_time = coordinator_.get_time()](const Result<SharedOpen>& open) {
              admission_.release_ticket(ticket);
+             // Other opens can await a stuck member or a hung file system.
+             if (open && is_shareable_path(open->handle.path) && open->handle.path.options.where.empty())
+               trip_durations_.record_open(open->handle.membership->nodes.size(),
+                                           coordinator_.get_time() - start_time);
              if (calls.size() == 1) return calls.front().on_done(open);
              for (const OpenBatches::Call& call : calls) finish_batched_open(open, call);
            });
@@ -109,7 +116,10 @@ void GroupManager::submit_read(const Path& path, ReadCall read, const std::optio
   const Membership& membership = *parameters.membership;
   ReadBatches::Call call{.admission = {path.options.client_id, read.call_time, path.options.timeout,
                                        is_status_file(path), membership.nodes}};
-  if (shared_call) call.batch_key = call.key = shared_call->key;
+  if (shared_call) {
+    call.batch_key = call.key = shared_call->key;
+    call.admission.healthy_trip_duration = shared_call->healthy_trip_duration;
+  }
   // The nodes retain the contents of a batch for longer, and a large read needs its own reservation first.
   if (shared_call && membership.source &&
       !resources_.large_reads.contains(parameters.key, coordinator_.get_time()))

@@ -107,6 +107,7 @@ GroupManager::GroupManager(Environment& environment, Coordinator& coordinator,
       admission_(coordinator, limits),
       open_batches_(admission_, std::bind_front(&GroupManager::run_open_batch, this)),
       read_batches_(admission_, std::bind_front(&GroupManager::run_read_batch, this)),
+      trip_durations_(limits),
       shared_opens_(coordinator),
       shared_reads_(coordinator),
       queues_(coordinator, shared_reads_),
@@ -508,7 +509,8 @@ void GroupManager::enqueue_read(GroupHandle id, const OpenHandle& handle, const 
     // Subgroups of one group can have different members.
     const auto membership_id = reinterpret_cast<uintptr_t>(handle.membership.get());
     call = {compute_sharing_key(handle.path, handle.files, membership_id),
-            coordinator_.get_time() - handle.write_wait, options.timeout};
+            coordinator_.get_time() - handle.write_wait, options.timeout,
+            trip_durations_.estimate_duration(handle.membership->nodes.size(), options.timeout)};
   }
   auto start = [this, parameters, path = handle.path, deadline, call, call_time = coordinator_.get_time(),
                 on_done = hold_reservation(handle.own_memory, std::move(on_done))](

@@ -45,6 +45,9 @@ class GroupManager final : public GroupService {
   void set_write_wait(GroupHandle handle, Duration duration) override {
     handles_.at(handle).write_wait = duration;
   }
+  void set_read_delay(GroupHandle handle, Duration delay) override {
+    first_reads_.set_read_delay(handle, delay);
+  }
   void set_write_tag(GroupHandle handle, const WriteTag& tag) override {
     handles_.at(handle).write_tag = tag;
   }
@@ -168,6 +171,7 @@ class GroupManager final : public GroupService {
   AdmissionControl admission_;
   OpenBatches open_batches_;
   ReadBatches read_batches_;
+  TripDurations trip_durations_;
   SharedTrips<SharedOpen> shared_opens_;
   SharedTrips<Report> shared_reads_;
   OperationQueues queues_;

@@ -137,6 +137,9 @@ class GroupService {
   // Deducts `duration`, for which its client has already waited, from the timeout of the next write. A
   // negative one extends that timeout.
   virtual void set_write_wait(GroupHandle handle, Duration duration) = 0;
+  // Precedes a read. `delay` is the time from the open's return to that read's call, as the client has
+  // measured it. The first read then keeps the open's sample although its request is late.
+  virtual void set_read_delay(GroupHandle /*handle*/, Duration /*delay*/) {}
   // Applies to the writes of `handle` from now on.
   virtual void set_write_tag(GroupHandle /*handle*/, const WriteTag& /*tag*/) {}
   // Operations already issued still run.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/front_end/group_service.h"
+#include "protocol/front_end/load_limits.h"
 #include "protocol/overlay/coordinator.h"
 
 namespace tgfs {
@@ -14,12 +15,39 @@ struct SharedCall {
   Digest key;  // Equal for calls that can stand for each other, which includes their timeout.
   TimePoint time;
   Duration timeout{};
+  Duration healthy_trip_duration{};  // Only for a call that asks many nodes. See TripDurations.
 
-  // How long a call waits for others, and so the most that sharing takes from its timeout.
-  Duration get_max_delay() const { return std::min<Duration>(timeout / 16, std::chrono::milliseconds(250)); }
+  // How long a call waits for others while no equal trip is running.
+  Duration get_max_idle_delay() const {
+    return std::min<Duration>(timeout / 16, std::chrono::milliseconds(250));
+  }
+  // How long a call waits for others, and so the most that sharing takes from its timeout. A second trip
+  // would only slow down nodes that are still busy with the first.
+  Duration get_max_delay() const {
+    return std::max(get_max_idle_delay(), std::min(3 * healthy_trip_duration, timeout / 4));
+  }
   bool can_share(const SharedCall& other) const {
     return key == other.key && std::chrono::abs(time - other.time) <= get_max_delay();
   }
+};
+
+// Estimates how long a trip to many nodes takes if no member is stuck. Opens show that, because they await
+// no member.
+class TripDurations {
+ public:
+  explicit TripDurations(const LoadLimits& limits) : min_node_count_(limits.min_window_size / 2) {}
+
+  void record_open(uint64_t node_count, Duration duration) {
+    if (node_count > min_node_count_) estimate_ = std::max(duration, estimate_.value_or(Duration()) * 3 / 4);
+  }
+  // Returns 0 for a trip to few nodes, and `timeout` before the first open.
+  Duration estimate_duration(uint64_t node_count, Duration timeout) const {
+    return node_count > min_node_count_ ? estimate_.value_or(timeout) : Duration();
+  }
+
+ private:
+  uint64_t min_node_count_;
+  std::optional<Duration> estimate_;
 };
 
 template <typename Value>
@@ -67,6 +95,7 @@ class SharedTrips {
     size_t expected_call_count = 0;  // The most calls that were pending at once, valid until `expiry`.
     TimePoint expiry;
     Duration trip_duration{};  // Of the latest trip.
+    TimePoint trip_end_time;
     std::optional<Coordinator::TimerId> timer;
   };
 
@@ -84,7 +113,8 @@ class SharedTrips {
     TimePoint time = first.time + first.get_max_delay();
     if (state.running_call_count == 0) {
       const bool is_full = state.waiting.size() >= state.expected_call_count;
-      time = std::min(time, coordinator_.get_time() + (is_full ? Duration{} : state.trip_duration / 8));
+      time = std::min({time, std::max(first.time, state.trip_end_time) + first.get_max_idle_delay(),
+                       coordinator_.get_time() + (is_full ? Duration{} : state.trip_duration / 8)});
     }
     state.timer = coordinator_.start_timer(time, [this, key] { start_trip(key); });
   }
@@ -98,7 +128,8 @@ class SharedTrips {
     state.running_call_count += callbacks.size();
     start([this, key, &state, callbacks, start_time = coordinator_.get_time()](const Result<Value>& result) {
       state.running_call_count -= callbacks.size();
-      state.trip_duration = coordinator_.get_time() - start_time;
+      state.trip_end_time = coordinator_.get_time();
+      state.trip_duration = state.trip_end_time - start_time;
       update_timer(key);
       for (const Callback<Value>& on_done : callbacks) on_done(result);
     });

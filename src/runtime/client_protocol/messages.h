@@ -135,7 +135,8 @@ struct ReadRequest {
   uint64_t offset = 0;
   uint64_t size = 0;
   bool accepts_shared_payload = false;  // Needs a Unix socket to the front end.
-  TGFS_FIELDS(file, offset, size, accepts_shared_payload)
+  Duration time_since_open{};           // From the return of the file's open to this call, or more.
+  TGFS_FIELDS(file, offset, size, accepts_shared_payload, time_since_open)
 
   struct Reply {
     bool is_complete = true;

@@ -116,7 +116,7 @@ void RemoteFile::read_shared(uint64_t offset, uint64_t size, Completion<Bytes> o
              });
 }
 
-void RemoteFile::start_read(const ReadRequest& request, CallOptions options, Completion<void> on_done) {
+void RemoteFile::start_read(ReadRequest request, CallOptions options, Completion<void> on_done) {
   if (report_cursor_ && request.size > 0) {
     const std::string_view part = read_report(request.offset, request.size);
     std::ranges::copy(part, options.allocate_payload(part.size()).begin());
@@ -130,6 +130,7 @@ void RemoteFile::start_read(const ReadRequest& request, CallOptions options, Com
                                   on_done(part ? Status() : forward_error(part));
                                 });
   }
+  request.time_since_open = Clock::now() - open_return_time_;
   channel_.start_call(request, std::move(options),
                       [this, self = shared_from_this(),
                        on_done = std::move(on_done)](const Result<ReadRequest::Reply>& reply) {

@@ -22,6 +22,8 @@ class RemoteFile : public std::enable_shared_from_this<RemoteFile> {
   RemoteFile& operator=(const RemoteFile&) = delete;
   ~RemoteFile() { discard(); }
 
+  // The owner calls this immediately before its open returns. The first read is timed from here.
+  void record_open_return() { open_return_time_ = Clock::now(); }
   // Returns the number of bytes, which is 0 only at the end. `allocate` runs again if the call is repeated.
   void read(uint64_t offset, uint64_t size, PayloadAllocator allocate, Completion<size_t> on_done);
   // The same, into memory that a front end on this host may share.
@@ -68,7 +70,7 @@ class RemoteFile : public std::enable_shared_from_this<RemoteFile> {
   // Returns nothing unless the window decides the result.
   std::optional<size_t> read_window(uint64_t offset, uint64_t size, const PayloadAllocator& allocate) const;
   std::optional<Request> make_restore_request() const;
-  void start_read(const ReadRequest& request, CallOptions options, Completion<void> on_done);
+  void start_read(ReadRequest request, CallOptions options, Completion<void> on_done);
   std::string_view read_report(uint64_t offset, uint64_t size);
   void set_report(std::string report, std::string_view name, const std::optional<Error>& failure);
   Error record_unknown_outcome(Error cause);
@@ -82,6 +84,7 @@ class RemoteFile : public std::enable_shared_from_this<RemoteFile> {
   const FileId id_;
   Duration timeout_;
   Duration open_timeout_{};  // What remains of it after the response to the open.
+  TimePoint open_return_time_ = Clock::now();
   FileTraits traits_;
   std::optional<OpenRequest::Reply> opened_;
   std::shared_ptr<EventReader> events_;

@@ -103,6 +103,7 @@ void open_file(fuse_req_t request, const InodePointer& inode, fuse_file_info* in
     // The kernel resets the size after O_TRUNC.
     if ((flags & O_TRUNC) == 0) mark_end_of_file(state, state.files.at(opened.fh));
     opened.keep_cache = inode->cache_access == CacheAccess::kGuarded;
+    state.files.at(opened.fh).file->record_open_return();
     if (fuse_reply_open(request, &opened) != 0) remove_file(state, opened.fh);
   };
   state.sources.forget_file_retry(fuse_req_ctx(request)->pid);

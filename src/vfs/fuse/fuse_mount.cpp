@@ -177,7 +177,8 @@ class SessionMount final : public FuseMount {
 
   void advance_channel() {
     channel_.advance();
-    state_->read_replies.flush_replies();
+    // A first read is timed at its receipt, so that precedes the copies for other readers.
+    if (state_->read_replies.has_replies()) process_requests(kMaxRequestsPerTurn);
     watch_channel();
   }
 

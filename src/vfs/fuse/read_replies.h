@@ -17,6 +17,7 @@ class ReadReplies {
   // A large reply waits until the loop has taken the other requests that are ready. They would otherwise seem
   // later than they are, and miss the sample of their open.
   void send_reply(fuse_req_t request, Bytes bytes);
+  bool has_replies() const { return !replies_.empty(); }
   // Sends the waiting replies, on several cores if there are several.
   void flush_replies();
 

@@ -419,6 +419,8 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::Cl
 void ClientConnection::handle_request(const ClientCall& call, const protocol::ReadRequest& request,
                                       const OpenFilePointer& file) {
   deduct_wait(call, *file);
+  if (const ScopedGroup* group = file->find_group())
+    group->get_service().set_read_delay(group->get_handle(), request.time_since_open);
   const auto respond = [this, call, file, request](const ChunkedContent& content) {
     const protocol::ReadRequest::Reply reply{file->is_complete(), file->get_read_failure()};
     const std::optional<size_t> slot = request.accepts_shared_payload && !is_remote_

@@ -34,6 +34,36 @@ TEST_F(FirstReadTest, LateReadIsFresh) {
   EXPECT_EQ(count_samples(), 2);
 }
 
+TEST_F(FirstReadTest, DelayOfTheRequestDoesNotCount) {
+  GroupService& service = cluster_.get_front_end().get_group_service();
+  for (const auto& [client_delay, request_delay, expected_count] :
+       {std::tuple(10ms, 500ms, 1U), {11ms, 500ms, 2U}, {11ms, 0ms, 2U}, {1ms, 1100ms, 2U}}) {
+    const size_t earlier_count = count_samples();
+    Group& group = open_group(kStackSpec);
+    scheduler_.run_for(request_delay);
+    service.set_read_delay(group.handle.value(), client_delay);
+    // The Checker cannot know that the call has preceded its request.
+    std::optional<bool> is_complete;
+    cluster_.get_daemon(kFrontEndHost).run_task([&] {
+      service.read_group(group.handle.value(), [&](const Result<Report>& report) {
+        is_complete = report && report->is_complete();
+      });
+    });
+    ASSERT_TRUE(scheduler_.run_until([&] { return is_complete.has_value(); }, 1min));
+    EXPECT_EQ(is_complete, true);
+    EXPECT_EQ(count_samples() - earlier_count, expected_count) << client_delay.count() << " ms";
+  }
+}
+
+TEST_F(FirstReadTest, DelayedRequestShowsAWriteThatOvertookIt) {
+  Group& control = open_group();
+  Group& group = open_group(kStackSpec);
+  get_outcomes(recorder_.write_group(control));
+  cluster_.get_front_end().get_group_service().set_read_delay(group.handle.value(), 1ms);
+  EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15");
+  EXPECT_EQ(count_samples(), 2);
+}
+
 TEST_F(FirstReadTest, ReadAfterAWriteOfAnotherGroupIsFresh) {
   Group& control = open_group();
   Group& group = open_group(kStackSpec);
