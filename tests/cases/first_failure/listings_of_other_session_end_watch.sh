@@ -36,8 +36,10 @@ for thread in threads:
     thread.join()
 print(dict(outcomes))
 END
-# Whether the load itself gets EBUSY depends on the machine's speed.
 expect_output "'ok'"
+# The load must have filled the queue. Whether it also gets EBUSY depends on the machine's speed.
+delayed_count=$(tgfs status --format json | grep -Po '"delayed_calls": *\K[0-9]+')
+expect_at_most 'threads, compared with the calls that have waited in the queue' "$delayed_count" 800
 wait "$listing_pid"
 output=$(cat listings.txt)
 echo "$output"
