@@ -38,7 +38,7 @@ Times are in ms from `open()`. A pair is the median read, then the slowest.
 | Up to the 90%: computing; sending and receiving; scheduling | 14%; 10%; 5% | 17%; 13%; 7% |
 | The tunnel and the recorders; no sample | 3%; 4% | 9%; 6% |
 | Idle, waiting for the slowest machines; read from disks | 63%; 0 MiB | 49%; 0 MiB |
-| The last machine: no sample; tgfs; idle | 31%; 31%; 32% | 37%; 42%; 11% |
+| The last machine: no sample; tgfs; idle | 31%; 32%; 32% | 37%; 42%; 11% |
 | CPU time that the hypervisor withheld: the usual last machines; the median one | 13% and 8%; 1% | 39%, 30% and 10%; 2% |
 | The front end's CPU time for a read | 7-9 | 99 |
 

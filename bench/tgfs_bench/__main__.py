@@ -20,6 +20,7 @@ from tgfs_bench import (
     interference,
     lagging_rank,
     large_files,
+    largest_target,
     load,
     main_job,
     network_faults,
@@ -60,7 +61,7 @@ BENCHMARKS = {
     "leaks": resources.measure_leaks,
 }
 # The others use the daemons' PIDs, which are valid only on the daemons' own machines.
-MULTI_MACHINE_BENCHMARKS = ("main", "filters", "listing", "small-read")
+MULTI_MACHINE_BENCHMARKS = ("main", "filters", "listing", "small-read", "largest")
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -84,6 +85,10 @@ def parse_arguments() -> argparse.Namespace:
     compare_parser = subparsers.add_parser("compare-cpu", help=description, description=description)
     cluster_options.add_options(compare_parser)
     cpu_comparison.add_options(compare_parser)
+    description = largest_target.measure_largest_target.__doc__
+    largest_parser = subparsers.add_parser("largest", help=description, description=description)
+    cluster_options.add_options(largest_parser)
+    largest_target.add_options(largest_parser)
     plot_parser = subparsers.add_parser("plot", help="Plot the output of `main` against the node count.")
     plot_parser.add_argument("input", type=Path, help="the saved output of `main`")
     plot_parser.add_argument("output", type=Path, help="the image to write, such as latency.svg")
@@ -131,6 +136,9 @@ def main() -> None:
     elif arguments.benchmark == "lagging-rank":
         for node_count in arguments.nodes:
             print(json.dumps(lagging_rank.measure_lagging_rank(arguments, node_count)), flush=True)
+    elif arguments.benchmark == "largest":
+        for node_count in arguments.nodes:
+            print(json.dumps(largest_target.measure_largest_target(arguments, node_count)), flush=True)
     elif arguments.benchmark == "training":
         for node_count in arguments.nodes:
             print(json.dumps(training.measure_training_job(arguments, node_count)), flush=True)

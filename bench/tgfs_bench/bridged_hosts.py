@@ -13,7 +13,7 @@ from pathlib import Path
 from tgfs_testing import SimulatedCluster
 
 MAX_HOST_COUNT = 250
-FRONT_END_ADDRESS = "10.77.0.1:7000"
+FRONT_END_ADDRESS = "10.87.0.1:7000"
 FAN_OUT = 32
 NAMESPACE_VARIABLE = "TGFS_BENCH_HAS_NAMESPACES"
 
@@ -71,7 +71,7 @@ class BridgedHosts:
         run_ip_commands([f"link add veth{host} type veth {peer}", f"link set veth{host} master br0 up"])
         # Without segmentation offload, a loss rate applies to packets of at most 1,500 bytes.
         commands = [f"link set {device} mtu 1500 gso_max_segs 1 up" for device in ("lo", "eth0")]
-        run_ip_commands([*commands, f"address add 10.77.0.{host + 1}/24 dev eth0"], *self._get_prefix(host))
+        run_ip_commands([*commands, f"address add 10.87.0.{host + 1}/24 dev eth0"], *self._get_prefix(host))
 
     def _get_prefix(self, host: int) -> list[str]:
         return ["nsenter", f"--net=/proc/{self._namespace_pids[host]}/ns/net"]

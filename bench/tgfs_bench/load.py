@@ -30,6 +30,9 @@ SAMPLER_COUNT = 100
 SAMPLE_PERIOD_S = 10.0
 COPY_BYTES = 2 << 20
 
+# A read's start in seconds since the epoch, its path's index, its latency, and its result or error.
+Read = tuple[float, int, float, bytes | OSError]
+
 
 def time_read(path: Path) -> tuple[float, bytes]:
     start = time.perf_counter()
@@ -152,19 +155,25 @@ def measure_clients(client: TimedClient, arguments: argparse.Namespace) -> Json:
     }
 
 
-def read_periodically(paths: list[Path], period_s: float, end_time: float) -> list[tuple[float, bytes]]:
+def read_periodically(paths: list[Path], period_s: float, end_time: float) -> list[Read]:
     """Read each of `paths` once a period, in turn. A latency includes the wait behind the schedule."""
     interval_s = period_s / len(paths)
-    due_time = time.monotonic() + random.uniform(0, interval_s)
-    reads: list[tuple[float, bytes]] = []
-    results: dict[bytes, bytes] = {}
-    for path in itertools.cycle(paths):
+    due_time = time.time() + random.uniform(0, interval_s)
+    reads: list[Read] = []
+    distinct_results: dict[bytes, bytes] = {}
+    for index in itertools.cycle(range(len(paths))):
         if due_time >= end_time:
-            return reads
-        time.sleep(max(0.0, due_time - time.monotonic()))
-        data = time_read(path)[1]
-        reads.append((time.monotonic() - due_time, results.setdefault(data[data.index(b'"status"') :], data)))
-        due_time = due_time + interval_s if period_s else time.monotonic()
+            break
+        time.sleep(max(0.0, due_time - time.time()))
+        try:
+            data = time_read(paths[index])[1]
+        except OSError as error:
+            reads.append((due_time, index, time.time() - due_time, error))
+        else:
+            latency_s = time.time() - due_time
+            content = data[data.index(b'"status"') :]  # Without the operation's number.
+            reads.append((due_time, index, latency_s, distinct_results.setdefault(content, data)))
+        due_time = due_time + interval_s if period_s else time.time()
     return reads
 
 
@@ -175,7 +184,7 @@ def measure_mixed_load(client: TimedClient, arguments: argparse.Namespace) -> Js
         cluster.mount / cluster.get_job_path("stack", job=f"{JOB_KINDS[0]}{index}")
         for index in range(JOB_COUNT)
     ]
-    end_time = time.monotonic() + arguments.samples / 10
+    end_time = time.time() + arguments.samples / 10
     tasks = [([cluster.mount / client.path], 0.0, end_time)] * READER_COUNT
     tasks += [(job_paths[index::SAMPLER_COUNT], SAMPLE_PERIOD_S, end_time) for index in range(SAMPLER_COUNT)]
     with multiprocessing.get_context("fork").Pool(len(tasks), random.seed) as pool:
@@ -186,8 +195,10 @@ def measure_mixed_load(client: TimedClient, arguments: argparse.Namespace) -> Js
         ("readers", client.model, reads[:READER_COUNT]),
         ("other_jobs", small_model, reads[READER_COUNT:]),
     ):
-        latencies_s, results = zip(*itertools.chain(*parts), strict=True)
+        _, _, latencies_s, results = zip(*itertools.chain(*parts), strict=True)
         for data in set(results):
+            if isinstance(data, OSError):
+                raise data
             model.check_stacks(json.loads(data))
         figures[name] = {"read_count": len(results), **summarize_latencies(list(latencies_s))}
     return figures

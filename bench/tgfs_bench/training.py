@@ -3,6 +3,7 @@
 import argparse
 import collections
 import contextlib
+import copy
 import json
 import re
 import time
@@ -92,6 +93,14 @@ class TrainingModel:
             for _ in range(counts[0])
         ]
 
+    def exclude_ranks(self, ranks: Integers) -> "TrainingModel":
+        """Return the model of a result that lacks `ranks`."""
+        is_included = np.roll(~np.isin(np.arange(self.rank_count), ranks), self.step_count)
+        included_counts = {stack: counts * is_included for stack, counts in self._counts.items()}
+        model = copy.copy(self)
+        model._counts = {stack: counts for stack, counts in included_counts.items() if counts.any()}
+        return model
+
     def _check_stacks(self, actual: dict[Frames, str], role: str | None = None) -> None:
         check_equal("the stacks", set(actual), {stack for stack in self._counts if role in (None, stack[0])})
         for stack, members in actual.items():
@@ -101,8 +110,8 @@ class TrainingModel:
                 np.flatnonzero(np.roll(self._counts[stack], -self.step_count)),
             )
 
-    def check_threads(self, report: Json) -> None:
-        check_equal("the status", report["status"], "complete")
+    def check_threads(self, report: Json, status: str = "complete") -> None:
+        check_equal("the status", report["status"], status)
         nodes, paths = report["result"], list[Frames]()
         thread_counts = [node["thread_count"] for node in nodes]
         for node in nodes:

@@ -13,15 +13,15 @@ host_pid=$!
 wait_until test -e has_namespace
 run_on_relay_host() { nsenter --net="/proc/$host_pid/ns/net" "$@"; }
 ip link add veth0 type veth peer name veth0 netns $host_pid
-ip address add 10.77.0.1/24 dev veth0
+ip address add 10.87.0.1/24 dev veth0
 ip link set veth0 up
-run_on_relay_host sh -c 'ip link set lo up; ip address add 10.77.0.2/24 dev veth0; ip link set veth0 up'
+run_on_relay_host sh -c 'ip link set lo up; ip address add 10.87.0.2/24 dev veth0; ip link set veth0 up'
 cat > workload.json << 'END'
 {"node_count": 128, "jobs": [{"name": "job", "rank_count": 128, "placement": "block",
   "stacks": [{"ranks": "0-127", "frames": ["main"]}]}]}
 END
-start_session --front-end-only --key-file key --listen 10.77.0.1:7000
-options=(--role simulation --workload workload.json --key-file key --join 10.77.0.1:7000 --fan-out 32)
+start_session --front-end-only --key-file key --listen 10.87.0.1:7000
+options=(--role simulation --workload workload.json --key-file key --join 10.87.0.1:7000 --fan-out 32)
 run_on_relay_host tgfsd "${options[@]}" --daemons 'relay[0-3]' > relays.log 2>&1 &
 wait_until grep -q ready relays.log
 tgfsd "${options[@]}" --daemons 'sim[0-127]' > nodes.log 2>&1 &
