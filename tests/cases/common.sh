@@ -72,6 +72,8 @@ start_torch_rank() { start_process MASTER_ADDR=localhost MASTER_PORT=29500 RANK=
 get_states() { local pid; for pid; do sed -E 's/.*\) (.).*/\1/' "/proc/$pid/stat"; done | tr -d '\n'; }
 # Usage: has_states PATTERN PID...
 has_states() { [[ $(get_states "${@:2}") =~ ^($1)$ ]]; }
+# Like get_states, for processes that sleep unless they are stopped. After a resume or a read, they are briefly runnable.
+get_settled_states() { poll_until 10 has_states '[^RDt]*' "$@" || true; get_states "$@"; }
 is_untraced() { grep -qx 'TracerPid:.0' "/proc/$1/status"; }
 # Usage: has_files COUNT GLOB
 has_files() { (($(compgen -G "$2" | wc -l) >= $1)); }

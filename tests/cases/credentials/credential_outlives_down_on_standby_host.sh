@@ -17,4 +17,4 @@ expect_status 0
 sleep 3
 start_session "${options[@]}"
 run_tgfs --connect guest.tgfs write jobs/job/@all/ctl stop
-expect_equal "states of the ranks after the guest's stop ($output)" SS "$(get_states "${rank_pids[@]}")"
+expect_equal "states of the ranks after the guest's stop ($output)" SS "$(get_settled_states "${rank_pids[@]}")"

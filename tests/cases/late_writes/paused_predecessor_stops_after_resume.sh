@@ -33,4 +33,4 @@ run_tgfs write jobs/job/@all/ctl resume
 expect_status 0
 kill -CONT "$predecessor_pid" 2> /dev/null || true
 sleep 2
-expect_equal 'state of the rank after the resume' S "$(get_states "$rank_pid")"
+expect_equal 'state of the rank after the resume' S "$(get_settled_states "$rank_pid")"

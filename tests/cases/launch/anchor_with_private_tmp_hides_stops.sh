@@ -17,4 +17,4 @@ tgfs write jobs/job/@all/ctl stop
 kill_daemon n1
 run_tgfs down
 run_tgfs down
-((exit_status != 0)) || check_known_issue expect_equal 'state of the rank after a down with status 0' S "$(get_states "${rank_pids[0]}")"
+((exit_status != 0)) || check_known_issue expect_equal 'state of the rank after a down with status 0' S "$(get_settled_states "${rank_pids[0]}")"

@@ -21,4 +21,4 @@ run_tgfs write jobs/job/@all/ctl 'stop_for 5s'
 expect_status 0
 kill -KILL "$node_server_pid"
 poll_until 15 has_states SS "${rank_pids[@]}" || true
-expect_equal 'states of the ranks 10 s after the end of the lease' SS "$(get_states "${rank_pids[@]}")"
+expect_equal 'states of the ranks 10 s after the end of the lease' SS "$(get_settled_states "${rank_pids[@]}")"

@@ -10,4 +10,4 @@ tool_pid=$!
 wait_until has_states TT "${rank_pids[@]}"
 if ((trigger)); then kill -STOP "$tool_pid"; fi
 poll_until 30 has_states SS "${rank_pids[@]}" || true
-expect_equal 'states of the ranks 30 s after a stop for 2 s of samples' SS "$(get_states "${rank_pids[@]}")"
+expect_equal 'states of the ranks 30 s after a stop for 2 s of samples' SS "$(get_settled_states "${rank_pids[@]}")"

@@ -27,4 +27,4 @@ start_rank 1 2 sleep 600
 sleep 0.5
 touch restarted
 wait $client_pid
-expect_equal 'state of the new process' S "$(get_states "${rank_pids[2]}")"
+expect_equal 'state of the new process' S "$(get_settled_states "${rank_pids[2]}")"

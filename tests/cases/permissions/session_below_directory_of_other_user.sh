@@ -15,4 +15,4 @@ expect_status 0
 "${as_other_user[@]}" mv /tmp/sessions/job1 /tmp/sessions/renamed || true
 run_tgfs down
 poll_until 5 has_states S "${rank_pids[@]}" || true
-expect_equal 'state of the rank after down' S "$(get_states "${rank_pids[@]}")"
+expect_equal 'state of the rank after down' S "$(get_settled_states "${rank_pids[@]}")"

@@ -14,4 +14,4 @@ if ((trigger)); then
   export TGFS_SESSION=$PWD/moved_session
 fi
 run_tgfs down
-expect_equal 'state of the rank after down' S "$(get_states "${rank_pids[0]}")"
+expect_equal 'state of the rank after down' S "$(get_settled_states "${rank_pids[0]}")"

@@ -20,4 +20,4 @@ expect_status 3
 expect_output 'n1: Connection refused'
 rm is_offline
 run_tgfs down
-expect_equal 'state of the rank after down' S "$(get_states "${rank_pids[0]}")"
+expect_equal 'state of the rank after down' S "$(get_settled_states "${rank_pids[0]}")"

@@ -15,6 +15,6 @@ mv "$TGFS_SESSION" moved
 ((trigger)) || export TGFS_SESSION=$PWD/other
 start_session --hosts n2 --network 127.0.0.0/8
 run_tgfs down --session moved
-expect_equal "state of the rank after down with status $exit_status" S "$(get_states "${rank_pids[0]}")"
+expect_equal "state of the rank after down with status $exit_status" S "$(get_settled_states "${rank_pids[0]}")"
 run_tgfs status
 expect_status 0

@@ -16,4 +16,4 @@ kill -KILL "$(get_daemon_pid front_end)" "$(get_daemon_pid n1)"
 run_tgfs down
 hostname login
 run_tgfs down
-expect_equal 'state of the rank after down' S "$(get_states "${rank_pids[0]}")"
+expect_equal 'state of the rank after down' S "$(get_settled_states "${rank_pids[0]}")"

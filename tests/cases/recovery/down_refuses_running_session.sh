@@ -17,7 +17,7 @@ for should_crash in 0 1; do
   ((!trigger)) || chmod 777 project
   run_tgfs down
   expect_status 0
-  expect_equal 'state of the rank after down' S "$(get_states "${rank_pids[0]}")"
+  expect_equal 'state of the rank after down' S "$(get_settled_states "${rank_pids[0]}")"
 done
 run_tgfs up
 expect_status "$trigger"

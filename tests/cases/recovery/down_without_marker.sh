@@ -9,5 +9,5 @@ run_tgfs write jobs/job/@all/ctl stop
 expect_status 0
 ((!trigger)) || rm session/.tgfs-session
 run_tgfs down
-expect_equal 'state of the rank after down' S "$(get_states "${rank_pids[0]}")"
+expect_equal 'state of the rank after down' S "$(get_settled_states "${rank_pids[0]}")"
 start_session

@@ -14,4 +14,4 @@ wait_until has_files 1 is_listening
 run_tgfs up --listen "127.0.0.1:$((trigger ? 7000 : 7001))"
 expect_equal 'state of the rank' T "$(get_states "${rank_pids[0]}")"
 run_tgfs down
-expect_equal 'state of the rank after down' S "$(get_states "${rank_pids[0]}")"
+expect_equal 'state of the rank after down' S "$(get_settled_states "${rank_pids[0]}")"

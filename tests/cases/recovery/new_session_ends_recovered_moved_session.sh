@@ -25,6 +25,6 @@ expect_status 0
 # Nor does the first session's `down` end another session there.
 start_session --session "$other_path" "${options[@]}"
 run_tgfs down
-expect_equal 'state of the rank after its own down' S "$(get_states "${rank_pids[0]}")"
+expect_equal 'state of the rank after its own down' S "$(get_settled_states "${rank_pids[0]}")"
 run_tgfs status --session "$other_path"
 expect_status 0

@@ -17,4 +17,4 @@ sleep 3
 run_tgfs status
 ((!trigger)) || run_tgfs up  # A refusal, or a new session after the resumption of the old one's ranks, is acceptable.
 run_tgfs down
-expect_equal 'states of the ranks after down' SSS "$(get_states $(pgrep -x task))"
+expect_equal 'states of the ranks after down' SSS "$(get_settled_states $(pgrep -x task))"

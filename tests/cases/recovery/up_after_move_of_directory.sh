@@ -17,5 +17,5 @@ for node in login n1; do
   start_session "${options[@]}"
   expect_equal 'state of the rank after up' T "$(get_states "${rank_pids[0]}")"
   run_tgfs down
-  expect_equal 'state of the rank after down' S "$(get_states "${rank_pids[0]}")"
+  expect_equal 'state of the rank after down' S "$(get_settled_states "${rank_pids[0]}")"
 done

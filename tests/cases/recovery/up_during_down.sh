@@ -19,4 +19,4 @@ wait "$down_pid" || true
 run_tgfs topology
 run_tgfs down
 sleep 1
-expect_equal 'daemon count and state of the rank after down' '0 S' "$(pgrep -cx tgfsd || true) $(get_states "${rank_pids[0]}")"
+expect_equal 'daemon count and state of the rank after down' '0 S' "$(pgrep -cx tgfsd || true) $(get_settled_states "${rank_pids[0]}")"

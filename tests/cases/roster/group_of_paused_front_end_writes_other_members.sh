@@ -23,4 +23,4 @@ kill -CONT "$first_pid"
 is_node_answering() { tgfs read nodes/@all:timeout=500ms/system/version > /dev/null 2>&1; }
 wait_until is_node_answering
 run_tgfs write groups/suspect/@all/ctl stop
-expect_equal 'state of rank 1, which is no member' S "$(get_states "${rank_pids[1]}")"
+expect_equal 'state of rank 1, which is no member' S "$(get_settled_states "${rank_pids[1]}")"

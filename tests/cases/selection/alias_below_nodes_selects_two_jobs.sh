@@ -16,5 +16,5 @@ start_session --hosts n1,n2 --listen 127.0.0.1
 path=jobs/4711/@all/ctl
 if ((trigger)); then path=nodes/@all/$path; fi
 run_tgfs write "$path" stop
-expect_equal 'states of the ranks' SS "$(get_states "${rank_pids[@]}")"
+expect_equal 'states of the ranks' SS "$(get_settled_states "${rank_pids[@]}")"
 expect_output 'names several jobs'

@@ -28,6 +28,6 @@ mkdir mnt/groups/train
 echo jobs/7.0/@all > mnt/groups/train/select
 start_worker
 run_tgfs write groups/train/@all/ctl stop
-expect_equal "state of the parent after <$output>" S "$(get_states "${rank_pids[0]}")"
+expect_equal "state of the parent after <$output>" S "$(get_settled_states "${rank_pids[0]}")"
 run_tgfs read groups/train/@all/globals/step
 reject_output '^ +-1$'

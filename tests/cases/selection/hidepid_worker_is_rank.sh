@@ -22,4 +22,4 @@ wait_until eval '[[ $(pgrep --count --exact monitor) == 2 ]]'
 start_session --slurm-job "$job_id" --network 127.0.0.0/8
 run_tgfs write "jobs/$job_id.0/@all/ctl" stop
 ((exit_status != 0)) || expect_equal "states of the ranks after <$output>" TT "$(get_states $(pgrep --exact solver))"
-expect_equal 'states of the monitors' SS "$(get_states $(pgrep --exact monitor))"
+expect_equal 'states of the monitors' SS "$(get_settled_states $(pgrep --exact monitor))"

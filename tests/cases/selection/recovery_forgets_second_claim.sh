@@ -21,4 +21,4 @@ if ((trigger)); then
   expect_output '^recovered'
 fi
 run_tgfs write jobs/job/0/ctl stop
-expect_equal 'state of the claimant on n1' S "$(get_states "$(pgrep -xf 'sleep 601')")"
+expect_equal 'state of the claimant on n1' S "$(get_settled_states "$(pgrep -xf 'sleep 601')")"

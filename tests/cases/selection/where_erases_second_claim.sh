@@ -16,4 +16,4 @@ expect_output ENOTUNIQ
 pgrep -f '^[^ ]*tgfsd .*--name=n2' | xargs kill -STOP
 wait_until is_daemon_absent n2
 run_tgfs write jobs/job/0/ctl stop
-expect_equal 'state of the claimant on n1' S "$(get_states "$(pgrep -xf 'sleep 601')")"
+expect_equal 'state of the claimant on n1' S "$(get_settled_states "$(pgrep -xf 'sleep 601')")"

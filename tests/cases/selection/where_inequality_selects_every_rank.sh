@@ -12,5 +12,5 @@ expressions=('cpu_percent!=0.0' 'scheduler_state!=S')
 ((!trigger)) || expressions=('cpu_percent!=0' 'scheduler_state!=R,S')
 for expression in "${expressions[@]}"; do
   run_tgfs write "jobs/job/@all:where=$expression/ctl" stop
-  expect_equal "states after where=$expression" SS "$(get_states "${rank_pids[@]}")"
+  expect_equal "states after where=$expression" SS "$(get_settled_states "${rank_pids[@]}")"
 done

@@ -9,5 +9,5 @@ expressions=('rank>1')
 ((!trigger)) || expressions=('rank!=0-1' 'rank!=0,1')
 for expression in "${expressions[@]}"; do
   run_tgfs write "jobs/job/@all:where=$expression/ctl" stop
-  expect_equal 'states of the ranks 0 and 1' SS "$(get_states "${rank_pids[@]:0:2}")"
+  expect_equal 'states of the ranks 0 and 1' SS "$(get_settled_states "${rank_pids[@]:0:2}")"
 done

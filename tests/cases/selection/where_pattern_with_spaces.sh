@@ -9,4 +9,4 @@ start_session
 expression='stack!~clock_nanosleep'
 ((!trigger)) || expression='stack !~ clock_nanosleep'
 run_tgfs write "jobs/job/@all:where=$expression/ctl" stop
-expect_equal 'states of the ranks' SS "$(get_states "${rank_pids[@]}")"
+expect_equal 'states of the ranks' SS "$(get_settled_states "${rank_pids[@]}")"

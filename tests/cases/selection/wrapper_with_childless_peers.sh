@@ -20,5 +20,5 @@ wait_until_idle
 start_session
 run_tgfs write jobs/job/@0-1/ctl stop
 mapfile -t solver_pids < solver_pids
-expect_equal "states of the wrappers (solvers: $(get_states "${solver_pids[@]}"); report: $output)" SS "$(get_states "${rank_pids[@]:0:2}")"
+expect_equal "states of the wrappers (solvers: $(get_states "${solver_pids[@]}"); report: $output)" SS "$(get_settled_states "${rank_pids[@]:0:2}")"
 ((exit_status != 0)) || expect_equal 'states of the solvers' TT "$(get_states "${solver_pids[@]}")"
