@@ -63,7 +63,7 @@ def summarize_readers(arguments: argparse.Namespace, workload: Json, reads: list
 
 
 def summarize_samplers(workload: Json, lost_nodes: Integers, reads_by_sampler: list[list[load.Read]]) -> Json:
-    """Only the jobs whose nodes are all healthy count, and each of their reads must be complete."""
+    """Only the jobs whose nodes are all healthy count, and each of their reads must have every rank."""
     model, latencies_s, missed_count = JobModel(workload, 1), [], 0
     for sampler_index, reads in enumerate(reads_by_sampler):
         for _, path_index, latency_s, data in reads:
@@ -72,10 +72,12 @@ def summarize_samplers(workload: Json, lost_nodes: Integers, reads_by_sampler: l
             if np.isin(nodes, lost_nodes).any():
                 continue
             latencies_s.append(latency_s)
-            if isinstance(data, OSError) or json.loads(data)["status"] != "complete":
+            if isinstance(data, OSError):
                 missed_count += 1
-            else:
-                model.check_stacks(json.loads(data))
+                continue
+            report = json.loads(data)
+            model.check_stacks(report, missing=expand_ranges(report["missing_members"]), absent=None)
+            missed_count += len(expand_ranges(report["members"]["ok"])) < model.rank_count
     return {
         "read_count": len(latencies_s),
         **summarize_latencies(latencies_s),
