@@ -10,10 +10,12 @@ import subprocess
 import tempfile
 from pathlib import Path
 
+from tgfs_testing import generate_workload
+
 NODE_COUNT = 1024
 PROFILE_SECONDS = 20
 # A function that has a smaller share of its role's samples does not run in each read.
-MIN_SAMPLE_SHARE = 5e-5
+MIN_SAMPLE_SHARE = 2e-5
 ROLES = ("node", "relay")
 # Debian builds these without a section for each function, so their object files move as a whole.
 ARCHIVE_NAMES = ("libssl.a", "libcrypto.a")
@@ -22,8 +24,10 @@ HEADER = """\
    adjacent pages (journal/working-set.md). A pattern without a match has no effect. */
 SECTIONS {
   .text.hot_functions : {
+    hot_functions_begin = .;
     *digest_kernel.cpp.o(.text .text.*)"""
 FOOTER = """\
+    hot_functions_end = .;
   }
 } INSERT BEFORE .text;"""
 
@@ -35,7 +39,10 @@ def run_command(*words: str) -> str:
 def record_profile(tgfs: str, directory: str) -> dict[str, list[str]]:
     """Return the mangled function name of each sample, by role."""
     os.environ["TGFS_SESSION"] = f"{directory}/session"
-    subprocess.run([tgfs, "up", "--simulate", str(NODE_COUNT)], check=True, stdout=subprocess.DEVNULL)
+    # Unlike the job of `--simulate`, this one has scattered stacks, whose labels have another encoding.
+    workload_path = Path(directory, "workload.json")
+    workload_path.write_text(json.dumps(generate_workload(NODE_COUNT, layout="scattered")))
+    subprocess.run([tgfs, "up", "--workload", workload_path], check=True, stdout=subprocess.DEVNULL)
     try:
         daemons = json.loads(run_command(tgfs, "topology", "--format", "json"))
         path = f"jobs/{run_command(tgfs, 'ls', 'jobs').split()[0].rstrip('/')}/@all/stack"

@@ -7,11 +7,17 @@
 
 #include "tgfsd/compact_heap.h"
 
+// Defined in hot_functions.ld. Both are null if the linker does not support that script.
+extern "C" [[gnu::weak]] const char hot_functions_begin[];
+extern "C" [[gnu::weak]] const char hot_functions_end[];
+
 namespace tgfs {
 namespace {
 
 constexpr size_t kCacheLineBytes = 64;
 constexpr size_t kMinPageBytes = 4096;
+// The address range whose page table entries share a cache line.
+constexpr size_t kPageTableLineBytes = kCacheLineBytes / sizeof(uint64_t) * kMinPageBytes;
 constexpr size_t kNodeHeapBytes = size_t{40} << 10;
 
 constinit CompactHeap compact_heap;
@@ -36,6 +42,10 @@ void prefetch_working_set() {
   const auto heap_address = std::bit_cast<uintptr_t>(&compact_heap);
   // One line of each page comes first, so that the address translations overlap.
   prefetch_range(heap_address, kNodeHeapBytes, kMinPageBytes);
+  // The page table is private and therefore cold, even where other processes keep the code in the cache.
+  const auto code_address = std::bit_cast<uintptr_t>(&hot_functions_begin[0]);
+  prefetch_range(code_address, std::bit_cast<uintptr_t>(&hot_functions_end[0]) - code_address,
+                 kPageTableLineBytes);
   prefetch_range(heap_address, compact_heap.get_used_size(), kCacheLineBytes);
 }
 

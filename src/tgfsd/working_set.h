@@ -11,7 +11,8 @@ namespace tgfs {
 // of a process may call it.
 void enable_compact_heap(Role role);
 
-// Prefetches the compact heap. After enable_compact_heap, only its thread may call it.
+// Prefetches the compact heap and the page table entries of the hot functions. After enable_compact_heap,
+// only its thread may call it.
 void prefetch_working_set();
 
 }  // namespace tgfs
