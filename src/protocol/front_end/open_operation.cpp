@@ -5,7 +5,7 @@
 #include "protocol/front_end/open_states.h"
 #include "protocol/front_end/pruned_exchange.h"
 #include "protocol/front_end/rank_selection.h"
-#include "protocol/front_end/selector_split.h"
+#include "protocol/front_end/split_open.h"
 #include "protocol/front_end/targets.h"
 #include "protocol/overlay/layout.h"
 
@@ -103,36 +103,6 @@ Result<Membership> finish_open(OpenContext& context, const Roster& roster, JobLo
   return membership;
 }
 
-// Runs `open` after another round trip, which finds the names of the long selector that each node has. A node
-// that does not answer that within half of the time is missing.
-void start_split_open(Coordinator& coordinator, const std::shared_ptr<SelectorSplitter>& splitter,
-                      Exchange open) {
-  const uint64_t number = coordinator.begin_operation();
-  coordinator.add_group(number);  // A node fails an open whose group is not in the session state.
-  Exchange query{
-      .operation_number = number,
-      .body = OpenOperation{.path = splitter->format_candidate_path(),
-                            .memory_use = std::get<OpenOperation>(open.body).memory_use,
-                            .lists_names_only = true},
-      .targets = open.targets,
-      .deadlines = coordinator.compute_deadlines(open.deadlines.timeout / 2, open.deadlines.skips_stragglers),
-      .on_state = std::bind_front(&SelectorSplitter::add_candidates, splitter)};
-  query.on_done = [&coordinator, splitter, number, open = std::move(open)](Coverage query_coverage) mutable {
-    coordinator.end_operation(number);
-    coordinator.remove_group(number);
-    open.targets = find_answering_nodes(query_coverage);
-    std::get<OpenOperation>(open.body).path = splitter->format_default_path();
-    open.arguments = splitter->take_node_paths();
-    open.on_done = [failures = std::move(query_coverage.failures),
-                    on_done = std::move(open.on_done)](Coverage coverage) {
-      for (const Failure& failure : failures) add_failure(coverage.failures, failure);
-      on_done(std::move(coverage));
-    };
-    coordinator.start_exchange(std::move(open));
-  };
-  coordinator.start_exchange(std::move(query));
-}
-
 }  // namespace
 
 void start_open(Coordinator& coordinator, JobHistory& history, const OpenParameters& parameters,
@@ -184,8 +154,7 @@ void start_open(Coordinator& coordinator, JobHistory& history, const OpenParamet
     open.on_first_read = std::bind_front(&FirstRead::add_result, first_read);
   }
   if (const auto index = find_long_selector(node_path)) {
-    start_split_open(coordinator, std::make_shared<SelectorSplitter>(std::move(node_path), *index),
-                     std::move(open));
+    start_split_open(coordinator, SelectorSplitter(std::move(node_path), *index), std::move(open));
     return;
   }
   // A group that takes writes, as one of directories does, relies on no earlier answer.

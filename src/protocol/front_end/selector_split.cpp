@@ -82,8 +82,14 @@ std::string SelectorSplitter::format_default_path() const {
   return format_path({&name, 1});
 }
 
-NodeArguments SelectorSplitter::take_node_paths() {
-  return {std::make_move_iterator(paths_by_node_.begin()), std::make_move_iterator(paths_by_node_.end())};
+NodeArguments SelectorSplitter::take_node_paths(const RangeSet& nodes) {
+  NodeArguments paths;
+  for (auto position = paths_by_node_.begin(); position != paths_by_node_.end();) {
+    const auto current = position++;
+    if (nodes.contains(current->first))
+      paths.emplace_back(current->first, std::move(paths_by_node_.extract(current).mapped()));
+  }
+  return paths;
 }
 
 }  // namespace tgfs

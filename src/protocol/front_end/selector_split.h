@@ -26,8 +26,8 @@ class SelectorSplitter {
   Status add_candidates(std::string_view state);
   // Returns the path for the nodes that have no selected name, which still report their scopes.
   std::string format_default_path() const;
-  // Returns the path of each other node.
-  NodeArguments take_node_paths();
+  // Returns the path of each other one of `nodes`.
+  NodeArguments take_node_paths(const RangeSet& nodes);
 
  private:
   void add_record(NodeId node, const OpenRecord& record);

@@ -2,7 +2,6 @@
 # A busy or paused node server is awaited for up to 4 s of the default timeout. A selector above 4,096 bytes, such as a
 # printed set of scattered ranks, makes the open ask the nodes twice. The first round trip has half of the timeout, so a
 # pause of 2.7 s costs the node for the lifetime of the group.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 
@@ -20,4 +19,4 @@ with tgfs.Session() as session:
     print(f"{str(result)[:60]!r} after {time.monotonic() - start_time:.1f} s, with {len(ranks)} bytes of ranks")
 END
 run_command python3 client.py "$node_pid" "$ranks"
-check_known_issue expect_output '^.complete'
+expect_output '^.complete'
