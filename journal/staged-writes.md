@@ -18,6 +18,8 @@ a replacement, in two phases for a group, and `install_content` never empties th
 | The order of replacements across nodes | A lock; the content | A node skips its commit if the size or the digest of both ends shows a rewrite after its last write. A rewrite that has the old content as a prefix looks like an append, so the front end sends the digests of the first writes to single files of that name. |
 | A job's append during a commit | Read, then `ftruncate`; never shrink or grow by `ftruncate` | The first lost lines in 32 to 37 of 40 commits beside a loop. Now the file grows by appends, whose offsets show what came between, and shrinks by `FALLOC_FL_COLLAPSE_RANGE`: 0 of 40 on ext4. Neither step can be repeated by a second member, so they need a lock, which is reliable only on a local file system. |
 | Split calls of two appenders | Always commit the other's parts; only if it has been idle since this call began | The first interleaves records of 6 MiB. With the second, the mount orders the calls of one thread. Two threads that alternate calls of exactly 1 MiB send the requests of two split calls, and may be reordered. |
+| Another descriptor's append beside `cat MEMBER >> GROUP` | Commit the copy first; overtake each repetition; overtake only a proven copy | With the first, `cat` read its own output and never ended. The second reorders `>> F 2>> F` of a program whose banner repeats. The proof is that the writing thread has just read these bytes from a file of that name, or that the repetition has passed its own first commit. |
+| Which reader makes a prefix suspect | Each unfinished one; those active since the open | The first refused a rewrite beside `less` or after `readline`. A copy reads while its destination is open, except for bytes that a pipe or buffer held before. |
 | `ftruncate` after an append to a group | Keep the append; remove all; remove the only one | `test_programs.py` requires that such a rollback changes nothing. Removing all would drop confirmed lines. |
 
 `InterleavedRun` in `test_write_model.py` fails on d55b0bcb in each of its first four runs. It leaves out the combinations in a shared directory that
@@ -56,7 +58,6 @@ the whole file can meet. An interrupted commit leaves a mix of both contents, wh
 | A job's append during a commit on tmpfs, Btrfs or a network file system, or the first since the open | They have no collapse or no reliable lock, and Linux has no conditional truncation. Members that share such a file can also repeat bytes. |
 | A file that several members share gets an append once for each | Not built. An election needs a marker that all hosts see: a file, an attribute or a lock, none of which every file system has. The losers would report `ok` before the winner has written, and a library's open has no request to hold it in. |
 | A rewrite through another node, by another name, at the same instant or before a front end's crash, follows the new content if the old one is its prefix | The node sees the same file as after an append. Ordering all writes of one name in the front end would let a hung node delay the others. |
-| `cat MEMBER >> GROUP` does not end while another descriptor keeps appending | Each such append commits the repeated bytes first, to keep the order, and `cat` reads them. Letting it overtake them was not tried. |
 | Bash and gfortran ignore a failed commit at `close` | [As on any FUSE file system](remaining-file-losses.md). Appends now fail in `write`. |
 | `sendfile` after `SEEK_END`; on Linux 6.1, a close beside a pending write | The kernel [answers the first without a request](mount-page-cache.md), and holds the second on its inode lock. A group's close must commit, so it cannot use `FOPEN_NOFLUSH`. |
 | A sequential read can miss an overwrite of the last 200 ms | Not attempted. Checking each buffered read costs the round trip that the read-ahead saves. |

@@ -6,6 +6,6 @@
 
 **Cause.** tar never opens a file of size 0, so the guard of `unlink` did not apply.
 
-**Fix.** `stat` gives a writable group the size 1 unless all members are empty.
+**Fix.** In an export with `unlink`, `stat` gives a group the size 1 unless all members are empty.
 
 **Test.** `tests/cases/name_changes/tar_removes_group_without_archiving_it.sh`.

@@ -64,8 +64,9 @@ struct GroupSummary {
   int64_t earliest_nanoseconds =
       0;                         // The modification time of the oldest member; at most 0 if one gives none.
   bool may_have_content = true;  // Unless every member is known to be empty.
+  bool may_be_unlinked = true;   // Unless no known member's export allows `unlink` on the mount.
 
-  TGFS_FIELDS(earliest_nanoseconds, may_have_content)
+  TGFS_FIELDS(earliest_nanoseconds, may_have_content, may_be_unlinked)
 };
 
 // How a file of `follow/` is read. See docs/follow.md.
@@ -95,6 +96,9 @@ inline constexpr int kReadAtOpenFlag = 1 << 29;
 
 // A flag of `open`, with O_RDWR: the members are names in exports, and each write is a NameChange.
 inline constexpr int kNameFlag = 1 << 26;
+
+// A flag of a write on the mount: its thread has just read the data from a file that may be a member.
+inline constexpr int kCopiedDataFlag = 1 << 25;
 
 enum class WriteMode : uint8_t {
   kAtOffset,
@@ -143,6 +147,7 @@ struct WriteRequest {
   bool may_stage = false;
   bool may_end_call = false;  // The caller may get its success next, so a staged append must not be dropped.
   bool may_repeat_file = false;  // A kAppend is staged while the open's appends repeat the file.
+  bool is_copied = false;        // See kCopiedDataFlag.
   bool is_deferred = false;      // This kCommit follows the return of the last close.
   bool is_unused =
       false;  // The descriptor of this commit has had no call but closes, so no copy has started.
@@ -175,9 +180,9 @@ struct WriteRequest {
 
   TGFS_FIELDS(data, mode, offset, creation_permissions, should_truncate, should_sync, needs_replacement,
               sequence_number, is_continuation, needs_earlier_requests, may_stage, may_end_call,
-              may_repeat_file, is_deferred, is_unused, may_have_reader, should_undo_append, is_append_only,
-              expected_size, creation_token, range_size, confirmed_append_size, other_rewrites,
-              modification_seconds, modification_nanoseconds, lease_owner, open_lease_owners)
+              may_repeat_file, is_copied, is_deferred, is_unused, may_have_reader, should_undo_append,
+              is_append_only, expected_size, creation_token, range_size, confirmed_append_size,
+              other_rewrites, modification_seconds, modification_nanoseconds, lease_owner, open_lease_owners)
 };
 
 enum class OpenMode : uint8_t {

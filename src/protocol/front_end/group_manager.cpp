@@ -66,11 +66,12 @@ uint64_t count_request_bytes(const Path& path) {
 }
 
 FileContent select_earliest_time(Collector& collector, bool is_complete) {
-  GroupSummary group{is_complete ? INT64_MAX : 0, !is_complete};
+  GroupSummary group{is_complete ? INT64_MAX : 0, !is_complete, collector.get_contents().empty()};
   for (const auto& content : collector.get_contents()) {
     const GroupSummary member = decode_value<GroupSummary>(content.bytes.view).value_or(GroupSummary());
     group.earliest_nanoseconds = std::min(group.earliest_nanoseconds, member.earliest_nanoseconds);
     group.may_have_content |= member.may_have_content;
+    group.may_be_unlinked |= member.may_be_unlinked;
   }
   return {make_bytes(encode_value(group))};
 }

@@ -208,8 +208,15 @@ class ExportedDirectory final : public Entry {
           Error{target.error().code == EXDEV ? EACCES : ELOOP, target.error().message});
     }
     if ((*target)->is_directory()) return make_directory(name, *target);
-    return settings_.make_file({settings_.node_name, settings_.is_writable, location_, std::string(name),
-                                *target, settings_.root_path, settings_.directory_path});
+    return settings_.make_file({settings_.node_name,
+                                settings_.is_writable,
+                                location_,
+                                std::string(name),
+                                *target,
+                                settings_.root_path,
+                                settings_.directory_path,
+                                {},
+                                settings_.allows_mount_unlink});
   }
 
   Result<EntryPointer> make_directory(std::string_view name, LocationPointer location) const {

@@ -21,7 +21,7 @@ struct FileLookup {
   std::string root_path;
   std::string directory_path;
   std::string link_name;  // Only for a name: the last directory of its path that is a symbolic link.
-  bool allows_mount_unlink = false;  // Only for a name. See Export.
+  bool allows_mount_unlink = false;  // See Export.
 };
 
 // The base class of these files.

@@ -24,7 +24,7 @@ Result<bool> FileAppender::track_repetition(std::string_view data) {
     if (!status) return forward_error(status);
     if (std::cmp_greater_equal(offset, status->st_size)) offset = 0;  // As in `cat FILE FILE >> FILE`.
   } else {
-    if (total_size_ > 0 && !state_->has_unfinished_reader(state_->get_abandoned_reader_count())) return false;
+    if (total_size_ > 0 && !state_->get_readers().has_unfinished_reader()) return false;
     const Result<struct stat> status = fetch_status(inode.get_descriptor());
     if (!status) return forward_error(status);
     if (total_size_ == 0) first_offset_ = status->st_size;
@@ -48,7 +48,7 @@ Result<bool> FileAppender::append_data(const WriteRequest& request) {
     state_->commit_earlier_appends();
     return request.check_expiry()
         .and_then([&] { return state_->append_data(*target_, request.data); })
-        .map([&] {
+        .map([&](uint64_t /*end*/) {
           total_size_ += request.data.size();
           return true;
         });
@@ -56,6 +56,11 @@ Result<bool> FileAppender::append_data(const WriteRequest& request) {
   if (!staged_) state_->add_appends(staged_ = std::make_shared<StagedAppends>(directory_, target_));
   staged_->last_write_time = get_order_time(request);
   if (get_pending_size() == 0) staged_->first_write_time = staged_->last_write_time;
+  // A copy through a pipe or from a local path shows only when it repeats its own committed bytes.
+  const bool has_read_own_output =
+      *is_repetition && repeated_size_ > staged_->first_commit_end.value_or(UINT64_MAX);
+  staged_->is_running_copy =
+      (request.is_copied || has_read_own_output) && (get_pending_size() == 0 || staged_->is_running_copy);
   if (const Status status = staged_->bytes.append_data(request.data); !status) return forward_error(status);
   total_size_ += request.data.size();
   // A write that has returned without an outcome must not follow a later one.

@@ -96,10 +96,11 @@ Status FileWriter::commit_before_read() {
 
 Status FileWriter::prepare_commit(const WriteRequest& request) {
   if (!replacement_) return {};
-  state_->commit_earlier_appends();
+  state_->commit_all_appends();
   return replacement_->prepare_commit(
       request, !has_data(request.mode) && !request.is_unused &&
-                   (request.may_have_reader || state_->has_unfinished_reader(abandoned_reader_count_)));
+                   (request.may_have_reader || state_->get_readers().may_have_interrupted_copy(
+                                                   reader_version_, replacement_->get_size())));
 }
 
 Status FileWriter::commit_writes(const WriteRequest& request) {
@@ -136,7 +137,7 @@ Status FileWriter::apply_in_place(const WriteRequest& request) {
     status = appender_->append_data(request).map([this](bool has_effect) { has_call_effect_ |= has_effect; });
   } else {
     status = replacement_ ? Status() : commit_writes(request);
-    state_->commit_earlier_appends();
+    state_->commit_all_appends();
     // For one file, the other replacement has done the truncation, as in `> FILE 2> FILE`.
     if (replacement_ && replacement_->is_superseded() && !replacement_->has_own_write() &&
         !request.may_stage && has_data(request.mode)) {
@@ -166,8 +167,8 @@ Status FileWriter::open_for_writes(const WriteRequest& request) {
   });
   // Each write to a pseudo file is a command, whose error its caller needs at once.
   if (!status || !request.should_truncate || file_.get_inode()->is_pseudo_file()) return status;
-  state_->commit_earlier_appends();
-  abandoned_reader_count_ = state_->get_abandoned_reader_count();
+  state_->commit_all_appends();
+  reader_version_ = state_->get_readers().get_version();
   replacement_ = state_->create_replacement(lookup_.target->parent->inode, writable_);
   return replacement_->start_replacement(request);
 }

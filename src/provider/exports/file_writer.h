@@ -47,8 +47,8 @@ class FileWriter {
   std::shared_ptr<InodeState> state_;
   std::unique_ptr<FileAppender> appender_;
   std::shared_ptr<StagedReplacement> replacement_;
-  uint64_t abandoned_reader_count_ = 0;   // At the start of `replacement_`.
-  std::unique_ptr<StagedFile> new_file_;  // For a rename.
+  ReaderTable::Version reader_version_ = 0;  // At the start of `replacement_`.
+  std::unique_ptr<StagedFile> new_file_;     // For a rename.
   bool is_replaced_ = false;
   bool has_creation_token_ = false;
   uint64_t sequence_number_ = 0;  // Of the latest request.

@@ -43,15 +43,6 @@ InodeState::~InodeState() {
     get_registry().states.erase(position);
 }
 
-void InodeState::remove_unfinished_reader(bool is_abandoned) {
-  if (is_abandoned) ++abandoned_reader_count_;
-  --unfinished_reader_count_;
-}
-
-bool InodeState::has_unfinished_reader(uint64_t abandoned_count) const {
-  return unfinished_reader_count_ > 0 || abandoned_reader_count_ != abandoned_count;
-}
-
 std::vector<std::shared_ptr<StagedReplacement>> InodeState::list_replacements() {
   std::vector<std::shared_ptr<StagedReplacement>> replacements;
   replacements_.remove_if([&](const std::weak_ptr<StagedReplacement>& entry) {
@@ -105,6 +96,9 @@ Status InodeState::commit_appends(StagedAppends& appends, uint64_t end) {
                                         appends.bytes.release_range(offset, data.size());
                                         appends.committed_size += data.size();
                                         return append_data(*appends.target, data);
+                                      })
+                                      .map([&](uint64_t file_end) {
+                                        if (!appends.first_commit_end) appends.first_commit_end = file_end;
                                       }));
     RunningCommit::record_progress();
   }
@@ -113,13 +107,19 @@ Status InodeState::commit_appends(StagedAppends& appends, uint64_t end) {
 
 void InodeState::commit_earlier_appends(TimePoint time) {
   for (const auto& appends : appends_) {
-    if (appends->last_write_time < time) std::ignore = commit_appends(*appends, appends->returned_size);
+    if (appends->last_write_time < time && !appends->is_running_copy)
+      std::ignore = commit_appends(*appends, appends->returned_size);
   }
 }
 
-Status InodeState::append_data(const WritableInode& target, std::string_view data) {
+void InodeState::commit_all_appends() {
+  for (const auto& appends : appends_) std::ignore = commit_appends(*appends, appends->returned_size);
+}
+
+Result<uint64_t> InodeState::append_data(const WritableInode& target, std::string_view data) {
   return target.append_data(data).map([&](uint64_t end) {
     for (const auto& replacement : list_replacements()) replacement->record_append(data, end);
+    return end;
   });
 }
 
@@ -140,7 +140,7 @@ void finish_commits(Duration stall_timeout) {
     if (!state || !state->has_staged_appends()) continue;
     run_detached([state, commit = std::make_shared<RunningCommit>()] {
       const auto inode_lock = state->lock_inode();
-      state->commit_earlier_appends();
+      state->commit_all_appends();
     });
   }
   wait_for_running_commits(stall_timeout);

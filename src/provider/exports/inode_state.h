@@ -4,6 +4,7 @@
 #include <list>
 #include <mutex>
 
+#include "provider/exports/reader_table.h"
 #include "provider/exports/staged_replacement.h"
 
 namespace tgfs {
@@ -25,12 +26,16 @@ struct StagedAppends {
   uint64_t returned_size = 0;  // The bytes of the calls that may have returned success.
   TimePoint first_write_time;
   TimePoint last_write_time;
-  Status status;  // Of a commit that another descriptor has caused.
+  // The pending bytes are a copy of the file that may still be reading it. Other appends overtake them,
+  // because the copy would read its own output after each commit, and never end.
+  bool is_running_copy = false;
+  std::optional<uint64_t> first_commit_end;  // The offset in the file.
+  Status status;                             // Of a commit that another descriptor has caused.
 };
 
 // Every change in place goes through this class, which orders it with the staged bytes of other descriptors:
-// their appends precede it, and it applies to their replacements too. It never commits a replacement for
-// another descriptor.
+// their appends precede it, except for StagedAppends::is_running_copy, and it applies to their replacements
+// too. It never commits a replacement for another descriptor.
 class InodeState {
  public:
   // The state lives as long as a caller holds it. Does not block.
@@ -40,12 +45,8 @@ class InodeState {
   InodeState& operator=(const InodeState&) = delete;
   ~InodeState();
 
-  // These do not block. A reader is unfinished from its first use until it reaches the end of the file.
-  void add_unfinished_reader() { ++unfinished_reader_count_; }
-  void remove_unfinished_reader(bool is_abandoned);
-  uint64_t get_abandoned_reader_count() const { return abandoned_reader_count_; }
-  // Includes the readers that were closed unfinished since get_abandoned_reader_count gave `abandoned_count`.
-  bool has_unfinished_reader(uint64_t abandoned_count) const;
+  // These do not block.
+  ReaderTable& get_readers() { return readers_; }
   bool has_replacement() const { return replacement_count_ > 0; }
   bool has_staged_appends() const { return has_staged_appends_; }
 
@@ -62,11 +63,14 @@ class InodeState {
   void remove_appends(const std::shared_ptr<StagedAppends>& appends);
   // Appends the staged bytes before `end` to the file. A further call repeats a failure.
   Status commit_appends(StagedAppends& appends, uint64_t end);
-  // Commits the returned appends of each descriptor whose last write has preceded `time`. A descriptor with a
-  // later one may be within a split call, whose parts stay together.
+  // Precedes an append. Commits the returned appends of each descriptor whose last write has preceded `time`.
+  // A descriptor with a later one may be within a split call, whose parts stay together.
   void commit_earlier_appends(TimePoint time = kNever);
+  // Precedes any other change.
+  void commit_all_appends();
 
-  Status append_data(const WritableInode& target, std::string_view data);
+  // Returns the offset of the end of `data` in the file.
+  Result<uint64_t> append_data(const WritableInode& target, std::string_view data);
   // Calls `change` with a descriptor of `target`, and then `apply` with each staged content. The change ends
   // at the offset `end`.
   Status change_range(const WritableInode& target, uint64_t end,
@@ -77,8 +81,7 @@ class InodeState {
   std::vector<std::shared_ptr<StagedReplacement>> list_replacements();
 
   const InodePointer inode_;  // Keeps another file from getting its number.
-  std::atomic<uint64_t> unfinished_reader_count_ = 0;
-  std::atomic<uint64_t> abandoned_reader_count_ = 0;
+  ReaderTable readers_;
   std::atomic<uint64_t> replacement_count_ = 0;
   std::atomic<bool> has_staged_appends_ = false;
   std::mutex mutex_;

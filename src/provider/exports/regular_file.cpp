@@ -64,10 +64,10 @@ Status visit_parts(FileReader& reader, const ByteRange& range, Blocking blocking
   return {};
 }
 
-GroupSummary summarize_file(const struct stat& status) {
+GroupSummary summarize_file(const struct stat& status, const FileLookup& lookup) {
   constexpr int64_t kMaxSeconds = INT64_MAX / 1'000'000'000 - 1;
   const int64_t seconds = std::clamp<int64_t>(status.st_mtim.tv_sec, -kMaxSeconds, kMaxSeconds);
-  return {seconds * 1'000'000'000 + status.st_mtim.tv_nsec, status.st_size > 0};
+  return {seconds * 1'000'000'000 + status.st_mtim.tv_nsec, status.st_size > 0, lookup.allows_mount_unlink};
 }
 
 class RegularFile final : public ExportedEntry {
@@ -76,7 +76,7 @@ class RegularFile final : public ExportedEntry {
   RegularFile(const RegularFile&) = delete;
   RegularFile& operator=(const RegularFile&) = delete;
   ~RegularFile() override {
-    if (is_unfinished_) reader_state_->remove_unfinished_reader(/*is_abandoned=*/true);
+    if (reader_state_) reader_state_->get_readers().remove_reader(this);
   }
 
   std::optional<uint64_t> get_size() const override {
@@ -92,11 +92,14 @@ class RegularFile final : public ExportedEntry {
   Result<Bytes> read(const ByteRange& range, Blocking blocking) override {
     if (!file_.get_inode()) return make_not_found_error(get_lookup().name);
     // A copy calls fstat before it opens its destination.
-    if (range.is_tracked && !reader_state_) track_reader(/*is_unfinished=*/true);
+    if (range.is_tracked && !reader_state_ && !writer_) {
+      reader_state_ = InodeState::share_state(file_.get_inode());
+      reader_state_->get_readers().add_reader(this);
+    }
     if (range.is_version || range.is_time) {
       return file_.get_inode()->read_status(blocking).map([&](struct stat status) {
         if (writer_) status.st_size = static_cast<off_t>(writer_->predict_size(status.st_size));
-        return make_bytes(range.is_time ? encode_value(summarize_file(status))
+        return make_bytes(range.is_time ? encode_value(summarize_file(status, get_lookup()))
                                         : encode_value(file_.get_inode()->make_version(status)));
       });
     }
@@ -105,11 +108,11 @@ class RegularFile final : public ExportedEntry {
       size = reader.get_size();
       return read_range(reader, range);
     });
-    if (range.is_tracked && reader_state_ && (content || content.error().code != EWOULDBLOCK)) {
+    if (range.is_tracked && reader_state_ && !writer_ && (content || content.error().code != EWOULDBLOCK)) {
       // Beside a replacement, only a read at the end shows that a copy has written the last bytes.
       const uint64_t position =
           range.offset + (content && !reader_state_->has_replacement() ? content->view.size() : 0);
-      track_reader(!content || position < size);
+      reader_state_->get_readers().record_read(this, content && position >= size);
     }
     return content;
   }
@@ -137,15 +140,6 @@ class RegularFile final : public ExportedEntry {
   }
 
  private:
-  // See StagedReplacement::prepare_commit.
-  void track_reader(bool is_unfinished) {
-    if (writer_) return;
-    if (!reader_state_) reader_state_ = InodeState::share_state(file_.get_inode());
-    if (std::exchange(is_unfinished_, is_unfinished) == is_unfinished) return;
-    is_unfinished ? reader_state_->add_unfinished_reader()
-                  : reader_state_->remove_unfinished_reader(/*is_abandoned=*/false);
-  }
-
   // A pseudo file keeps its descriptor, because the kernel continues one version of the content only there.
   template <typename Function>
   auto use_reader(const ByteRange& range, Blocking blocking, const Function& read_content)
@@ -170,7 +164,6 @@ class RegularFile final : public ExportedEntry {
   PinnedFile file_{get_ordering_key(), get_lookup().target->inode};
   std::unique_ptr<FileWriter> writer_;
   std::shared_ptr<InodeState> reader_state_;
-  bool is_unfinished_ = false;
 };
 
 }  // namespace

@@ -11,7 +11,12 @@ namespace {
 void reply_bytes(fuse_req_t request, FileHandle& handle, const Bytes& content, uint64_t start, size_t size) {
   const std::string_view bytes = content.view.substr(std::min<uint64_t>(start, content.view.size()), size);
   handle.is_content_lost = false;
-  if (handle.file->get_traits().is_single_real_file) handle.read_hash = hash_transfer(bytes);
+  // An empty part can end a call that the kernel has split.
+  const bool may_continue_call =
+      std::exchange(handle.may_have_split_read, bytes.size() == get_state(request).max_read_bytes);
+  if (handle.file->get_traits().is_single_real_file && !(may_continue_call && bytes.empty()))
+    handle.read_hash = hash_transfer(bytes);
+  handle.read_thread = fuse_req_ctx(request)->pid;
   // Partial content ends with its cause instead of an end of file.
   const std::optional<Error>& failure = handle.file->get_read_failure();
   handle.has_reported_failure = failure && bytes.empty();

@@ -25,7 +25,9 @@ struct FileHandle {
   int flags = 0;                      // Those of the open.
   bool is_content_lost = false;       // The latest read at offset 0 has not been answered with its content.
   bool has_reported_failure = false;  // Of the latest content.
-  std::optional<pid_t> split_write_thread;  // Of the latest write, if the kernel may have split its call.
+  std::optional<pid_t> split_write_thread;  // Of the latest write, if it may be split or copied.
+  pid_t read_thread = 0;                    // Of the latest read.
+  bool may_have_split_read = false;         // The latest read request has returned the most that one can.
   std::optional<size_t> read_hash;          // Of the latest read of a single real file. See hash_transfer.
   std::optional<ContentWindow> window;
   std::shared_ptr<fuse_pollhandle> poll_notification;  // Set while a poll waits for a stream.

@@ -20,12 +20,17 @@ std::string_view get_file_name(const FileHandle& handle) {
 
 // Whether `data` is what an open file that may be a member of the group `handle` has just returned. Only that
 // member's node would see the repetition, and the append to the others would change the inputs of
-// `cat MEMBER... >> GROUP`.
-bool repeats_member(const MountState& state, const FileHandle& handle, std::string_view data) {
-  const size_t hash = hash_transfer(data);
+// `cat MEMBER... >> GROUP`. With `thread`, considers only the reads of that thread.
+bool repeats_member(const MountState& state, const FileHandle& handle, std::string_view data,
+                    std::optional<pid_t> thread = std::nullopt) {
+  // The kernel may have split the read, of which a handle has the last part.
+  const size_t hash =
+      hash_transfer(data.substr((data.size() - 1) / state.max_read_bytes * state.max_read_bytes));
   const std::string_view name = get_file_name(handle);
   return std::ranges::any_of(state.files, [&](const auto& entry) {
-    return entry.second.read_hash == hash && (name.starts_with('@') || get_file_name(entry.second) == name);
+    const FileHandle& reader = entry.second;
+    return reader.read_hash == hash && (!thread || reader.read_thread == thread) &&
+           (name.starts_with('@') || get_file_name(reader) == name);
   });
 }
 
@@ -67,7 +72,11 @@ void write_file(fuse_req_t request, fuse_ino_t /*id*/, const char* data, size_t 
                                         .data = {data, size}};
   mark_end_of_file(state, handle);
   const pid_t thread = fuse_req_ctx(request)->pid;
-  handle.split_write_thread = change.may_continue && thread != 0 ? std::optional(thread) : std::nullopt;
+  const bool is_copied =
+      thread != 0 && (change.flags & O_APPEND) != 0 && repeats_member(state, handle, change.data, thread);
+  if (is_copied) change.flags |= kCopiedDataFlag;
+  handle.split_write_thread =
+      (change.may_continue || is_copied) && thread != 0 ? std::optional(thread) : std::nullopt;
   // The nodes stage it as they do a part of a split call.
   if (handle.file->get_traits().is_group_writer && (change.flags & O_APPEND) != 0)
     change.may_continue |= repeats_member(state, handle, change.data);
@@ -232,7 +241,8 @@ void reply_path_attributes(fuse_req_t request, const InodePointer& inode) {
           const std::chrono::nanoseconds time(summary->earliest_nanoseconds);
           const auto seconds = std::chrono::floor<std::chrono::seconds>(time);
           attributes.st_mtim = {seconds.count(), (time - seconds).count()};
-          attributes.st_size = summary->may_have_content ? 1 : 0;
+          // `tar --remove-files` and `find -empty -delete` unlink a file of size 0 without a read.
+          attributes.st_size = summary->may_have_content && summary->may_be_unlinked ? 1 : 0;
         }
         keep_nominal_size(get_state(request), *inode);
         fuse_reply_attr(request, &attributes, 0);

@@ -137,7 +137,8 @@ void MountWriter::send_data(uint64_t offset, const Bytes& data, int flags, bool 
               .offset = offset + traits_.write_offset.value_or(0),
               .should_sync = should_sync,
               .may_stage = may_stage,
-              .may_repeat_file = may_repeat_file_},
+              .may_repeat_file = may_repeat_file_,
+              .is_copied = (flags & kCopiedDataFlag) != 0},
              data.view, may_continue, [=, this, owner = data.owner](const Status& status) {
                if (!status) return on_done(status);
                if (must_fail && !partial_status_) return on_done(status_ = partial_status_);

@@ -1,8 +1,7 @@
 #!/bin/bash
-# A script saves a group's result, and later asks `diff -q` whether it has changed. `stat` gives a group the size 1, and
-# `diff -q` takes two different nonzero sizes for a difference without a read. With trigger=0 the export is read-only.
+# A script saves a group's result, and later asks `diff -q` whether it has changed. That takes two different nonzero sizes
+# for a difference without a read. With trigger=0 the export is read-only.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0,1}
@@ -11,4 +10,4 @@ start_mounted_session --simulate 2 --export "etc=hosts/{node}$( ((trigger)) && e
 cp mnt/nodes/@all/files/etc/app.conf saved
 cmp mnt/nodes/@all/files/etc/app.conf saved
 run_command diff -q mnt/nodes/@all/files/etc/app.conf saved
-check_known_issue expect_status 0
+expect_status 0

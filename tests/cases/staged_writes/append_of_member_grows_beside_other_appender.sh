@@ -2,7 +2,6 @@
 # `cat MEMBER >> GROUP` appends a 2 MB log once while a script appends lines to it through the mount. Each line commits the
 # bytes that wait, so `cat` reads its own output again and again. With trigger=0 the script appends to another file.
 # user: root
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0,1}
@@ -12,4 +11,4 @@ name=$( ((trigger)) && echo log || echo other)
 while true; do echo line >> "mnt/nodes/sim0/files/data/$name"; done &
 wait_until grep -qs line "hosts/sim0/$name"
 timeout 2 cat mnt/nodes/sim0/files/data/log >> mnt/nodes/@all/files/data/log || true
-check_known_issue expect_at_most 'size of the log of sim1' 5000000 "$(stat -c %s hosts/sim1/log)"
+expect_at_most 'size of the log of sim1' 5000000 "$(stat -c %s hosts/sim1/log)"
