@@ -96,7 +96,10 @@ def check_main_job(user):
 
 def install_with_pip(user, requirement):
     user.run("python3", "-m", "venv", "venv")
-    user.run("venv/bin/pip", "install", "--no-index", "--disable-pip-version-check", requirement)
+    # A build takes every core, while concurrent tests depend on timeouts.
+    user.run(
+        "nice", "-n19", "venv/bin/pip", "install", "--no-index", "--disable-pip-version-check", requirement
+    )
     user.prepend_path(user.home / "venv/bin")
     # The module finds the C library without the programs.
     script = "import tgfs; print(tgfs.NameSet([1, 2, 3]))"
