@@ -79,9 +79,10 @@ double get_uptime_seconds() {
   return static_cast<double>(time.tv_sec) + static_cast<double>(time.tv_nsec) * 1e-9;
 }
 
-bool is_owned_by_current_user(pid_t pid) {
+std::optional<uid_t> read_effective_user(pid_t pid) {
   struct stat status {};
-  return stat(fmt::format("/proc/{}", pid).c_str(), &status) == 0 && status.st_uid == geteuid();
+  if (stat(format_short_path("/proc/{}", pid).data(), &status) != 0) return std::nullopt;
+  return status.st_uid;
 }
 
 std::optional<Duration> read_cpu_time(pid_t pid) {

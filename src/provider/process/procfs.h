@@ -67,8 +67,9 @@ Result<std::vector<pid_t>> list_ids(const char* path, int directory_descriptor =
 Result<std::vector<std::pair<pid_t, uint64_t>>> list_id_entries(const char* path,
                                                                 int directory_descriptor = AT_FDCWD);
 
-// Whether the effective user of `pid` is this process's.
-bool is_owned_by_current_user(pid_t pid);
+// Returns the effective user of `pid`, or nothing if /proc does not show it.
+std::optional<uid_t> read_effective_user(pid_t pid);
+inline bool is_owned_by_current_user(pid_t pid) { return read_effective_user(pid) == geteuid(); }
 
 // Returns the sum of all threads, or nothing if the process does not exist.
 std::optional<Duration> read_cpu_time(pid_t pid);

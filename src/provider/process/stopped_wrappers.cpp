@@ -36,8 +36,8 @@ bool has_stopped_itself(const Process& process) {
 }
 
 // Unlike `stat`, `status` never waits for an execve.
-Result<std::shared_ptr<Process>> open_parent(const Process& process) {
-  return process.read_file("status").and_then([](const std::string& text) {
+Result<std::shared_ptr<Process>> open_parent(const Result<std::string>& status_text) {
+  return status_text.and_then([](const std::string& text) {
     return Process::open_directory(
         static_cast<pid_t>(parse_leading_number(find_field(text, "PPid").value_or(""))));
   });
@@ -46,7 +46,7 @@ Result<std::shared_ptr<Process>> open_parent(const Process& process) {
 }  // namespace
 
 bool has_stopped_parent(const Process& process) {
-  const auto parent = open_parent(process);
+  const auto parent = open_parent(process.read_file("status"));
   return parent &&
          read_thread_status_without_mutex(**parent, (*parent)->get_pid()).value_or(ThreadStatus()).state ==
              'T';
@@ -55,11 +55,11 @@ bool has_stopped_parent(const Process& process) {
 Status resume_with_wrappers(const Process& process) {
   std::vector<std::shared_ptr<Process>> wrappers;
   // A wrapper stops itself only after its child.
-  const char state =
-      read_thread_status_without_mutex(process, process.get_pid()).value_or(ThreadStatus()).state;
-  const bool may_be_stopped = state != 'R' && state != 'S';
-  for (auto parent = open_parent(process); may_be_stopped && parent && has_stopped_itself(**parent);
-       parent = open_parent(*wrappers.back()))
+  const auto status_text = process.read_file("status");
+  const std::string_view state = status_text ? find_field(*status_text, "State").value_or("") : "";
+  const bool may_be_stopped = !state.starts_with('R') && !state.starts_with('S');
+  for (auto parent = open_parent(status_text); may_be_stopped && parent && has_stopped_itself(**parent);
+       parent = open_parent(wrappers.back()->read_file("status")))
     wrappers.push_back(*parent);
   return process.send_signal(SIGCONT).map([&] {
     for (const auto& wrapper : wrappers) wrapper->try_send_signal(SIGCONT);

@@ -15,6 +15,8 @@ using std::chrono::milliseconds;
 
 // The longest time for which a process that runs is not read again, unless it is a rank.
 constexpr Duration kMaxPollInterval = milliseconds(100);
+// After this time, a refresh examines all processes of other users.
+constexpr Duration kMaxForeignAge = std::chrono::seconds(5);
 // A probe is abandoned once it has slept for the first time, or has waited for a core for the second.
 constexpr Duration kBlockedProbeTimeout = milliseconds(200);
 constexpr Duration kRunnableProbeTimeout = milliseconds(3000);
@@ -51,6 +53,8 @@ struct ProcessTable::PendingProbe {
 
 Result<bool> ProcessTable::refresh_entries(Blocking blocking) {
   now_ = Clock::now();
+  // The event loop leaves that work to the periodic scan.
+  max_foreign_age_ = blocking == Blocking::kAllowed ? kMaxForeignAge : 2 * kMaxForeignAge;
   const auto needs_worker = [this] {
     return has_changed_ || std::ranges::any_of(entries_, [](const auto& entry) {
              return entry.second.is_due || entry.second.probe;
@@ -75,16 +79,17 @@ Result<bool> ProcessTable::refresh_entries(Blocking blocking) {
 }
 
 Status ProcessTable::refresh_listing() {
-  const std::string load = load_average_file_.read_content("/proc/loadavg", AT_FDCWD).value_or("");
-  const uint64_t last_pid = parse_leading_number(load.substr(load.rfind(' ') + 1));
-  const bool has_new_pid = last_pid == 0 || last_pid != last_allocated_pid_;
-  if (!has_new_pid && now_ < listing_expiry_time_) return {};
-  const auto listing = list_id_entries("/proc");
-  if (!listing) return forward_error(listing);
-  // A PID is allocated before /proc shows it, so the first listing after an allocation is never reused.
-  listing_expiry_time_ = has_new_pid ? now_ : now_ + kMaxPollInterval;
-  last_allocated_pid_ = last_pid;
-
+  const auto list_own_pids = [this] {
+    std::vector<pid_t> pids;
+    for (const auto& [pid, entry] : entries_) {
+      if (entry.is_own) pids.push_back(pid);
+    }
+    return pids;
+  };
+  const auto refreshed = lister_.refresh_listing(now_, max_foreign_age_, list_own_pids);
+  if (!refreshed) return forward_error(refreshed);
+  const ProcessLister::Listing* const listing = *refreshed;
+  if (listing == nullptr) return {};
   for (const auto& [pid, inode] : *listing) {
     // The number also changes when the kernel evicts the inode, so `info` stays for the probe to check.
     if (CacheEntry& entry = entries_[pid]; entry.inode != inode) {
@@ -151,6 +156,11 @@ void ProcessTable::mark_active_processes() {
   const pid_t own_pid = getpid();
   for (auto& [pid, entry] : entries_) {
     if (entry.is_due || entry.probe || entry.is_ignored || entry.read_time == now_) continue;
+    // It is no ancestor of a job, and unlike a launcher's child it lacks the privilege to change its user.
+    if (entry.is_unprivileged && !entry.info) {
+      if (now_ - entry.poll_time < std::min((now_ - entry.change_time) / 4, max_foreign_age_)) continue;
+      entry.poll_time = now_;
+    }
     const bool is_watched = entry.info && entry.info->address_space;
     entry.is_due = is_watched && entry.info->is_address_space_released();
     if (entry.is_due) entry.change_time = now_;
@@ -193,6 +203,8 @@ void ProcessTable::start_read(pid_t pid, CacheEntry& entry) {
   entry.read_time = now_;
   // A launcher's child changes its user between fork and exec.
   entry.is_due = entry.is_own = reader_.is_own(pid);
+  const uid_t user = entry.is_own ? 0 : read_effective_user(pid).value_or(0);
+  entry.is_unprivileged = user != 0 && user != geteuid();
   if (entry.is_own || !entry.info) return;
   // An ancestor such as slurmstepd runs all the time, which changes no job.
   const auto current =

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "provider/process/identity/probe.h"
+#include "provider/process/identity/process_lister.h"
 
 namespace tgfs::process {
 
@@ -37,11 +38,13 @@ class ProcessTable {
   struct CacheEntry {
     uint64_t inode = 0;
     bool is_own = false;
+    bool is_unprivileged = false;  // Of another user than root and the current one.
     bool is_due = true;
     Polling polling = Polling::kRegular;
     bool is_ignored = false;  // A kernel thread, or a process that has exited or that /proc does not list.
     std::optional<Duration> cpu_time;  // Before the last read.
     TimePoint read_time;
+    TimePoint poll_time;    // Of the last check of an unprivileged process's CPU time.
     TimePoint change_time;  // When it started, or last gained or lost a parent or child.
     ProcessInfoPointer info;
     std::shared_ptr<PendingProbe> probe;
@@ -65,9 +68,8 @@ class ProcessTable {
   bool has_changed_ = true;
   bool has_job_changed_ = false;  // A process with claims was read again.
   TimePoint now_;
-  PolledFile load_average_file_;
-  uint64_t last_allocated_pid_ = 0;
-  TimePoint listing_expiry_time_;
+  Duration max_foreign_age_{};  // In this refresh, of the information about other users' processes.
+  ProcessLister lister_;
 };
 
 }  // namespace tgfs::process
