@@ -245,6 +245,8 @@ void EventSubscription::finish_exchange(uint64_t number, const Coverage& coverag
   (nodes - coverage.skipped).for_each([&](uint64_t node) { first_lost_operations_.emplace(node, number); });
   clear_failures(nodes);
   silent_nodes_ |= nodes - coverage.covered;
+  // A node can fail and recover between two checks of the topology.
+  failed_daemons_ |= nodes - coverage.covered;
   for (const Failure& failure : coverage.failures) add_failure(failures_, failure);
   schedule_advance(coordinator_.get_time());
 }

@@ -101,7 +101,7 @@ class EventSubscription {
   std::optional<RangeSet> reported_absent_nodes_;  // Empty before the first result.
 
   // At the last check.
-  RangeSet failed_daemons_;
+  RangeSet failed_daemons_;  // Also the nodes that have missed an exchange since.
   uint32_t plan_number_ = 0;
   TimePoint topology_check_time_;
 };

@@ -101,6 +101,23 @@ TEST_F(EventTest, RestartedNodeServerIsStale) {
   EXPECT_EQ(reader.last_result.at("errors").at(0).at("error"), "ESTALE");
 }
 
+TEST_F(EventTest, NodeThatRecoversBetweenTwoChecksOfTheTopologyIsAskedAgain) {
+  EventReader reader(scheduler_, cluster_, "1h");
+  for (Duration delay = 2s; delay < 5s; delay += 250ms) {
+    scheduler_.run_for(10s);
+    pause_daemon(kNode0);
+    // Each new plan makes the reader ask all nodes, and delays its next check by 1 s.
+    restart_daemon(kLeafRelay + 3);
+    scheduler_.schedule_after(delay, [this] { restart_daemon(kLeafRelay + 3); });
+    ASSERT_TRUE(scheduler_.run_until(
+        [&] { return cluster_.get_front_end().get_topology()[1].health != Health::kUp; }, 10s));
+    scheduler_.run_for(20ms);
+    resume_daemon(kNode0);
+    scheduler_.run_for(10s);
+    ASSERT_EQ(reader.last_result.at("status"), "complete") << delay / 1ms;
+  }
+}
+
 void inject_fault(Scheduler& scheduler, Cluster& cluster) {
   const HostIndex host = 1 + scheduler.draw_below(cluster.get_host_count() - 1);
   const Duration duration = scheduler.draw_duration(1ms, 6s);
