@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include "base/common/clock_mapping.h"
 #include "base/common/codec.h"
 #include "base/common/time.h"
 
@@ -16,6 +17,12 @@ inline constexpr uint64_t kMaxRequestBytes = uint64_t{64} << 20;
 // The front end ends each call before its deadline. A client waits this much longer, so that a scheduling
 // delay does not turn a partial result into an error. From then on, the front end does not start the call.
 inline constexpr Duration kDeadlineTolerance = std::chrono::milliseconds(250);
+
+// Returns a time of the front end's clock until which the client waits, even if its own clock is faster.
+inline TimePoint compute_call_expiry(TimePoint start_time, Duration timeout) {
+  const Duration duration = timeout + kDeadlineTolerance;
+  return start_time + duration - duration / ClockMapping::kInverseDrift;
+}
 
 inline constexpr Duration kNoTimeout = std::chrono::hours(24 * 365 * 10);
 

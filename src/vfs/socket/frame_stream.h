@@ -28,7 +28,7 @@ struct ClientCall {
 
   Duration get_wait_duration() const { return Clock::now() - start_time; }
   // The client waits at least until then.
-  TimePoint get_expiry() const { return start_time + timeout + client_protocol::kDeadlineTolerance; }
+  TimePoint get_expiry() const { return client_protocol::compute_call_expiry(start_time, timeout); }
 };
 
 class FrameStream {

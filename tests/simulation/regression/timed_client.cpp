@@ -3,6 +3,7 @@
 namespace tgfs::simulation {
 namespace {
 
+using client_protocol::compute_call_expiry;
 using client_protocol::kDeadlineTolerance;
 
 constexpr Duration kHopLatency = 100us;
@@ -83,11 +84,11 @@ void TimedClient::handle_progress() {
   const TimePoint start_time =
       server_clock_.convert_start_time(get_time(), client_protocol::kNoTimeout).value();
   send_request(
-      [this, start_time] { expiries_.renew_change(kCall, start_time + timeout_ + kDeadlineTolerance); });
+      [this, start_time] { expiries_.renew_change(kCall, compute_call_expiry(start_time, timeout_)); });
 }
 
 void TimedClient::handle_write(TimePoint start_time) {
-  const TimePoint expiry = start_time + timeout_ + kDeadlineTolerance;
+  const TimePoint expiry = compute_call_expiry(start_time, timeout_);
   if (is_connection_replaced_ || get_front_end().get_time() >= expiry) return finish_write(Outcome::kFailed);
   is_running_ = true;
   if (remaining_part_count_ > 1) schedule_progress();

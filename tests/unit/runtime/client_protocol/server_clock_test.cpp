@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "runtime/client_protocol/frame.h"
+
 namespace tgfs::client_protocol {
 namespace {
 
@@ -56,6 +58,14 @@ TEST_F(ServerClockTest, NextResponseCorrectsAStepInEitherDirection) {
     add_round_trip(age, step);
     EXPECT_GE(find_error(age + 1s, step), 0ms);
     EXPECT_LE(find_error(age + 1s, step), 3ms);
+  }
+}
+
+TEST(CallExpiryTest, CallExpiresBeforeTheTimerOfAClientWhoseClockIsFaster) {
+  for (const Duration timeout : {10ms, 1000ms, 3'600'000ms}) {
+    const Duration duration = compute_call_expiry(kServerTime, timeout) - kServerTime;
+    EXPECT_LE(duration + duration / ClockMapping::kInverseDrift, timeout + kDeadlineTolerance);
+    EXPECT_GE(duration, timeout * 99 / 100);
   }
 }
 
