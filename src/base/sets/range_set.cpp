@@ -1,6 +1,7 @@
 #include "base/sets/range_set.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tgfs {
 
@@ -27,17 +28,22 @@ void RangeSet::insert_range(uint64_t begin, uint64_t end) {
     return;
   }
   *first = {std::min(begin, first->begin), std::max(end, (last - 1)->end)};
-  ranges_.erase(first + 1, last);
+  if (first + 1 != last) ranges_.erase(first + 1, last);
 }
 
 void RangeSet::erase_range(uint64_t begin, uint64_t end) {
   if (begin >= end) return;
   const auto overlapping = find_overlapping({begin, end});
   if (overlapping.empty()) return;
-  const Range bounds{overlapping.front().begin, overlapping.back().end};
-  ranges_.erase(overlapping.data(), overlapping.data() + overlapping.size());
-  insert_range(bounds.begin, begin);
-  insert_range(end, bounds.end);
+  // Shortening a range moves no others.
+  Range* first = ranges_.begin() + (overlapping.data() - ranges_.data());
+  Range* last = first + overlapping.size();
+  if (first->begin < begin) {
+    const uint64_t previous_end = std::exchange((first++)->end, begin);
+    if (previous_end > end) return void(ranges_.insert(first, {end, previous_end}));
+  }
+  if (first != last && (last - 1)->end > end) (--last)->begin = end;
+  if (first != last) ranges_.erase(first, last);
 }
 
 std::span<const Range> RangeSet::find_overlapping(Range range) const {
