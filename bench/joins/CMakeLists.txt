@@ -1,0 +1,3 @@
+add_executable(tgfs_joins main.cpp)
+target_link_libraries(tgfs_joins PRIVATE tgfs_daemon_options tgfs_roles tgfs_session_record)
+set_target_properties(tgfs_joins PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
