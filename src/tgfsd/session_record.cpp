@@ -3,10 +3,10 @@
 #include <openssl/sha.h>
 
 #include <filesystem>
-#include <map>
 
 #include "base/common/file_descriptor.h"
 #include "base/common/thread_pool.h"
+#include "base/sets/name_table.h"
 #include "runtime/session/private_file.h"
 #include "runtime/session/trusted_path.h"
 
@@ -44,22 +44,24 @@ Result<RosterRecord> parse_record(std::string_view bytes) {
   const auto content = decode_value<FileContent>(bytes.substr(kFormatHeader.size()));
   if (!content) return forward_error(content);
   RosterRecord record{content->session_id, content->summary};
+  uint64_t node_count = 0;
   for (const auto& [generation, folded_names] : content->names_by_generation) {
-    const auto names = expand_node_names(folded_names);
+    const auto names = NameSet::parse(folded_names);
     if (!names) return forward_error(names);
-    record.node_names.insert(record.node_names.end(), names->begin(), names->end());
-    record.generations.resize(record.node_names.size(), generation);
+    for (const NameRun& run : record.node_names[generation] = names->get_runs()) node_count += run.count;
+    if (node_count > kMaxSavedNodeCount)
+      return make_error(E2BIG, "more than {} node names", kMaxSavedNodeCount);
   }
   return record;
 }
 
 std::string encode_record(const RosterRecord& record) {
-  std::map<uint64_t, std::vector<std::string>> names_by_generation;
-  for (size_t index = 0; index < record.node_names.size(); ++index)
-    names_by_generation[record.generations[index]].push_back(record.node_names[index]);
   FileContent content{record.session_id, record.summary};
-  for (const auto& [generation, names] : names_by_generation)
-    content.names_by_generation.emplace_back(generation, fold_names(names));
+  for (const auto& [generation, runs] : record.node_names) {
+    const NameTable names(runs);
+    content.names_by_generation.emplace_back(generation,
+                                             names.format_names(RangeSet::from_range(0, names.size())));
+  }
   return std::string(kFormatHeader) + encode_value(content);
 }
 

@@ -11,6 +11,7 @@ constexpr const char* kUnknownNodesReason =
     "nodes of an earlier front end at this address may not have joined yet; if they are gone, run `tgfs "
     "remove unknown_nodes`";
 constexpr size_t kMaxNameBytes = 255;
+constexpr size_t kSavedEntryBytes = 64;  // A typical size.
 
 Status check_identity(const DaemonIdentity& identity) {
   const std::string& name = identity.name;
@@ -25,8 +26,6 @@ Status check_identity(const DaemonIdentity& identity) {
   return {};
 }
 
-uint64_t compute_name_digest(std::string_view name) { return compute_digest(name).low; }
-
 // Whether at most two of `terms` add up to `sum`, modulo 2^64.
 bool has_terms_with_sum(const std::unordered_set<uint64_t>& terms, uint64_t sum) {
   return sum == 0 || terms.contains(sum) ||
@@ -36,14 +35,13 @@ bool has_terms_with_sum(const std::unordered_set<uint64_t>& terms, uint64_t sum)
 }  // namespace
 
 Result<std::vector<std::string>> expand_node_names(std::string_view folded_names) {
-  constexpr size_t kMaxNodeCount = 1 << 20;
   std::vector<std::string> names;
   if (folded_names.empty()) return names;
   const auto name_set = NameSet::parse(folded_names);
   if (!name_set) return forward_error(name_set);
   for (const NameRun& run : name_set->get_runs()) {
-    if (names.size() + run.count > kMaxNodeCount)
-      return make_error(E2BIG, "more than {} node names", kMaxNodeCount);
+    if (names.size() + run.count > kMaxSavedNodeCount)
+      return make_error(E2BIG, "more than {} node names", kMaxSavedNodeCount);
     for (uint32_t index = 0; index < run.count; ++index) names.push_back(get_name(run, index));
   }
   return names;
@@ -58,7 +56,7 @@ Status Roster::restore_daemons(std::string_view saved) {
     if (!update) return make_error(EINVAL, "the saved roster is damaged: {}", update.error().message);
     if (&bytes != updates->data()) {
       update->first.lost_node_names = std::move(header_.lost_node_names);
-      update->first.job_history = std::move(header_.job_history);
+      if (update->first.job_history.empty()) update->first.job_history = std::move(header_.job_history);
     }
     header_ = std::move(update->first);
     for (RosterEntry& entry : update->second) {
@@ -93,7 +91,20 @@ Status Roster::restore_daemons(std::string_view saved) {
   });
 }
 
+void Roster::resolve_saved_joins() {
+  for (const SavedJoin& join : std::exchange(saved_joins_, {})) {
+    const RosterEntry* entry = find_entry(join.name);
+    if (entry != nullptr && !entry->is_removed && entry->identity.incarnation == join.incarnation &&
+        entry->generation == join.generation) {
+      unsaved_daemons_.erase(entry - entries_.data());
+    } else if (recorded_nodes_) {
+      update_recorded_node(join.name, entry);
+    }
+  }
+}
+
 std::optional<RosterUpdate> Roster::take_update(std::span<const Join> joins) {
+  resolve_saved_joins();
   const bool has_changed_entry =
       std::exchange(has_unsaved_front_ends_, false) || !unsaved_daemons_.empty() || !joins.empty();
   if (!std::exchange(has_unsaved_header_, false) && !has_changed_entry) return std::nullopt;
@@ -105,29 +116,41 @@ std::optional<RosterUpdate> Roster::take_update(std::span<const Join> joins) {
     seal_ = {};
     ids = RangeSet::from_range(0, entries_.size());
     saved_record_count_ = 0;
+    recorded_nodes_.reset();
   }
+  const std::string job_history =
+      std::exchange(has_unsaved_job_history_, false) && !update.is_snapshot ? header_.job_history : "";
   const uint64_t record_count = ids.size() + joins.size();
-  saved_record_count_ += record_count;
+  saved_record_count_ += record_count + (job_history.size() + kSavedEntryBytes - 1) / kSavedEntryBytes;
   std::string bytes;
   ByteWriter writer(bytes);
   writer.write(update.is_snapshot ? header_
-                                  : Header{header_.id, header_.epoch, header_.lost_plan, header_.version,
-                                           header_.front_end_addresses},
+                                  : Header{header_.id,
+                                           header_.epoch,
+                                           header_.lost_plan,
+                                           header_.version,
+                                           header_.front_end_addresses,
+                                           {},
+                                           job_history},
                record_count);
   ids.for_each([&](uint64_t id) { writer.write(entries_[id]); });
-  for (const Join& join : joins) writer.write(make_entry(join));
+  std::vector<RosterEntry> new_entries;
+  new_entries.reserve(joins.size());
+  int64_t node_count = node_entry_count_;
+  for (const Join& join : joins) {
+    const RosterEntry& entry = new_entries.emplace_back(make_entry(join));
+    writer.write(entry);
+    saved_joins_.push_back({entry.identity.name, entry.identity.incarnation, entry.generation});
+    if (entry.identity.role == Role::kNode && !ids_by_name_.contains(entry.identity.name)) ++node_count;
+  }
   update.bytes = seal_.add_update(bytes);
   update.seal = seal_.encode();
   if (update.is_snapshot) update.bytes.insert(0, std::string(kRosterFormatHeader) + update.seal);
-  const auto is_node = [](const RosterEntry& entry) {
-    return entry.identity.role == Role::kNode && entry.identity.name != kUnknownNodesName;
-  };
-  const auto is_new_node = [this](const Join& join) {
-    return join.identity.role == Role::kNode && !ids_by_name_.contains(join.identity.name);
-  };
-  if (std::ranges::count_if(entries_, is_node) + std::ranges::count_if(joins, is_new_node) >
-      max_unrecorded_node_count_)
-    update.record = build_record(joins);
+  if (node_count > max_unrecorded_node_count_) {
+    update.record = build_record(ids, new_entries);
+  } else {
+    recorded_nodes_.reset();
+  }
   return update;
 }
 
@@ -145,6 +168,12 @@ void Roster::set_front_ends(std::vector<std::string> addresses) {
   request_snapshot();
 }
 
+void Roster::set_job_history(std::string history) {
+  header_.job_history = std::move(history);
+  has_unsaved_header_ = has_unsaved_job_history_ = true;
+  if (header_.job_history.empty()) request_snapshot();
+}
+
 void Roster::reserve_daemons(size_t count) {
   entries_.reserve(count);
   ids_by_name_.reserve(count);
@@ -153,6 +182,7 @@ void Roster::reserve_daemons(size_t count) {
 NodeId Roster::add_daemon(const std::string& name, Role role) {
   const auto [position, is_new] = ids_by_name_.try_emplace(name, static_cast<NodeId>(entries_.size()));
   if (is_new) entries_.push_back({.identity = {.name = name, .role = role}});
+  if (is_new && role == Role::kNode && name != kUnknownNodesName) ++node_entry_count_;
   remove_awaited_name(name);
   return position->second;
 }
@@ -161,11 +191,13 @@ void Roster::set_listed(NodeId id, bool is_listed) {
   RosterEntry& entry = entries_[id];
   entry.is_removed = !is_listed;
   unsaved_daemons_.insert(id);
+  unplanned_daemons_.insert(id);
   RangeSet& daemons = entry.identity.role == Role::kNode ? nodes_ : relays_;
   if (daemons.contains(id) == is_listed) return;
   is_listed ? daemons.insert(id) : daemons.erase(id);
   if (entry.identity.name == kUnknownNodesName) {
     unknown_nodes_ = is_listed ? RangeSet::from_value(id) : RangeSet();
+    recorded_nodes_.reset();
   } else if (entry.identity.role == Role::kNode) {
     const uint64_t digest = compute_name_digest(entry.identity.name);
     name_checksum_ += is_listed ? digest : -digest;
@@ -196,47 +228,67 @@ uint64_t Roster::count_unknown_nodes() const {
   return std::max(header_.lost_plan.roster.node_count, joined_count + 1) - joined_count;
 }
 
-RosterRecord Roster::build_record(std::span<const Join> joins) const {
-  std::unordered_map<std::string_view, uint64_t> generations;
-  if (!unknown_nodes_.empty()) {
-    for (const std::string& name : awaited_node_names_) generations[name] = 0;
+const RosterEntry* Roster::find_entry(const std::string& name) const {
+  const auto position = ids_by_name_.find(name);
+  return position == ids_by_name_.end() ? nullptr : &entries_[position->second];
+}
+
+void Roster::update_recorded_node(const std::string& name, const RosterEntry* entry) {
+  const bool is_recorded = entry != nullptr ? entry->identity.role == Role::kNode && !entry->is_removed &&
+                                                  name != kUnknownNodesName
+                                            : !unknown_nodes_.empty() && awaited_node_names_.contains(name);
+  if (!is_recorded) return recorded_nodes_->erase_name(name);
+  const auto minimum = min_generations_.find(name);
+  recorded_nodes_->set_generation(name, std::max(entry != nullptr ? entry->generation : 0,
+                                                 minimum != min_generations_.end() ? minimum->second : 0));
+}
+
+RosterRecord Roster::build_record(const RangeSet& ids, std::span<const RosterEntry> new_entries) {
+  const bool is_first = !recorded_nodes_;
+  if (is_first) {
+    recorded_nodes_.emplace();
+    for (const std::string& name : awaited_node_names_) update_recorded_node(name, nullptr);
   }
-  (nodes_ - unknown_nodes_).for_each([&](uint64_t id) {
-    generations[entries_[id].identity.name] = entries_[id].generation;
+  (is_first ? nodes_ : ids).for_each([&](uint64_t id) {
+    update_recorded_node(entries_[id].identity.name, &entries_[id]);
   });
-  for (const Join& join : joins) {
-    if (join.identity.role == Role::kNode) generations[join.identity.name] = make_entry(join).generation;
+  for (const RosterEntry& entry : new_entries) {
+    if (entry.identity.role == Role::kNode) update_recorded_node(entry.identity.name, &entry);
   }
-  RosterSummary summary{header_.id, generations.size(), 0, header_.version};
-  RosterRecord record{header_.id};
-  for (const auto& [name, generation] : generations) {
-    const auto minimum = min_generations_.find(record.node_names.emplace_back(name));
-    record.generations.push_back(
-        std::max(generation, minimum == min_generations_.end() ? 0 : minimum->second));
-    summary.name_checksum += compute_name_digest(name);
-  }
-  record.summary = {{header_.epoch, plan_number_ + 1},
-                    has_own_summary() ? summary : header_.lost_plan.roster};
-  return record;
+  const RosterSummary summary{header_.id, recorded_nodes_->get_name_count(),
+                              recorded_nodes_->get_name_checksum(), header_.version};
+  return {header_.id,
+          {{header_.epoch, plan_number_ + 1}, has_own_summary() ? summary : header_.lost_plan.roster},
+          recorded_nodes_->list_names()};
 }
 
 void Roster::apply_record(const RosterRecord& record) {
+  std::vector<std::string> names;
+  std::vector<uint64_t> generations;
+  for (const auto& [generation, runs] : record.node_names) {
+    for (const NameRun& run : runs) {
+      for (uint32_t index = 0; index < run.count; ++index) names.push_back(get_name(run, index));
+    }
+    generations.resize(names.size(), generation);
+  }
+  recorded_nodes_.reset();
   header_.epoch = std::max(header_.epoch, record.summary.version.first);
   if (record_lost_plan(record.summary)) {
-    header_.lost_node_names = fold_names(record.node_names);
-    set_lost_node_names(record.node_names);
+    header_.lost_node_names = fold_names(names);
+    set_lost_node_names(names);
   }
-  for (size_t index = 0; index < record.node_names.size(); ++index) {
-    const std::string& name = record.node_names[index];
+  for (size_t index = 0; index < names.size(); ++index) {
+    const std::string& name = names[index];
     // A front end that had lost its roster may have admitted further nodes under that roster's summary.
     if (!ids_by_name_.contains(name) && !awaited_node_names_.contains(name)) expect_node(name);
     const NodeId id = find_daemon(name);
-    if (id != kNoNode && entries_[id].generation >= record.generations[index]) continue;
-    min_generations_[name] = record.generations[index];
+    if (id != kNoNode && entries_[id].generation >= generations[index]) continue;
+    min_generations_[name] = generations[index];
     if (id == kNoNode || !entries_[id].has_joined()) continue;
     // Invariant: a replaced incarnation gets no request, because it lacks its successor's writes.
     entries_[id] = {.identity = {.name = name, .role = entries_[id].identity.role}};
     unsaved_daemons_.insert(id);
+    unplanned_daemons_.insert(id);
     set_health(id, Health::kDown, "has not joined");
   }
 }
@@ -250,6 +302,7 @@ void Roster::set_first_generation(uint64_t generation) {
 }
 
 void Roster::set_lost_node_names(std::span<const std::string> names) {
+  recorded_nodes_.reset();
   lost_name_checksum_ = 0;
   awaited_node_names_.clear();
   awaited_name_checksum_ = 0;
@@ -323,15 +376,21 @@ void Roster::resolve_unknown_nodes() {
     set_listed(static_cast<NodeId>(unknown_nodes_.front()), false);
 }
 
-void Roster::avoid_parent(RosterEntry& entry) {
+void Roster::avoid_parent(NodeId id) {
+  unplanned_daemons_.insert(id);
+  RosterEntry& entry = entries_[id];
   const RosterEntry& parent = entries_[entry.parent];
   if (!entry.avoids_parent(parent))
     entry.avoided_parents = {parent.identity.incarnation, entry.avoided_parents[0]};
 }
 
-Admission Roster::readmit_daemon(RosterEntry& entry, const Join& join) {
+Admission Roster::readmit_daemon(NodeId id, const Join& join) {
+  RosterEntry& entry = entries_[id];
   const bool is_down = entry.health == Health::kDown;
-  if (is_down) ++entry.revival_count;
+  if (is_down) {
+    ++entry.revival_count;
+    unplanned_daemons_.insert(id);
+  }
   // A repeated first join shows only that the reply was late, and nothing about the parent.
   if (entry.parent == kNoNode || !join.has_been_admitted) return {.needs_plan = is_down};
   const RosterEntry& parent = entries_[entry.parent];
@@ -342,7 +401,7 @@ Admission Roster::readmit_daemon(RosterEntry& entry, const Join& join) {
   if (parent.has_failed()) {
     entry.needs_live_parent = true;
   } else {
-    avoid_parent(entry);
+    avoid_parent(id);
   }
   return {.needs_plan = true};
 }
@@ -355,9 +414,9 @@ Result<uint64_t> Roster::check_join(const Join& join) const {
     if (!join.has_been_admitted) return first_generation_ + 1;
     return make_error(EEXIST, "daemon '{}' was replaced under an earlier front end", identity.name);
   }
-  const auto position = ids_by_name_.find(identity.name);
-  if (position == ids_by_name_.end()) return 0;
-  const RosterEntry& entry = entries_[position->second];
+  const RosterEntry* holder = find_entry(identity.name);
+  if (holder == nullptr) return 0;
+  const RosterEntry& entry = *holder;
   if (entry.identity.role != identity.role) {
     return make_error(EEXIST, "daemon name '{}' is in use with another role", identity.name);
   }
@@ -385,8 +444,7 @@ bool Roster::changes_entry(const Join& join) const {
 }
 
 RosterEntry Roster::make_entry(const Join& join) const {
-  const auto position = ids_by_name_.find(join.identity.name);
-  const RosterEntry* previous = position == ids_by_name_.end() ? nullptr : &entries_[position->second];
+  const RosterEntry* previous = find_entry(join.identity.name);
   return {.identity = join.identity,
           .is_from_lost_roster =
               is_lost_plan(join.plan) || (previous != nullptr && previous->is_from_lost_roster),
@@ -402,7 +460,9 @@ Result<Admission> Roster::join_daemon(const Join& join) {
   const Result<uint64_t> offered_generation = check_join(join);
   if (!offered_generation) return forward_error(offered_generation);
   if (*offered_generation != 0) return Admission{.offered_generation = *offered_generation};
-  if (!changes_entry(join)) return readmit_daemon(entries_[find_daemon(identity.name)], join);
+  if (const NodeId id = find_daemon(identity.name);
+      id != kNoNode && entries_[id].identity.incarnation == identity.incarnation)
+    return readmit_daemon(id, join);
   const NodeId id = add_daemon(identity.name, identity.role);
   entries_[id] = make_entry(join);
   log_event("{} joined from {}, PID {} on {}", identity.name, identity.address, identity.pid, identity.host);
@@ -471,7 +531,7 @@ bool Roster::record_cut_off_nodes(const RangeSet& nodes, TimePoint now, Duration
     const auto position = cut_times_.try_emplace(static_cast<NodeId>(id), now).first;
     if (now - position->second < min_duration || entries_[id].parent == kNoNode) return;
     cut_times_.erase(position);
-    avoid_parent(entries_[id]);
+    avoid_parent(static_cast<NodeId>(id));
     needs_plan = true;
   });
   return needs_plan;

@@ -1,6 +1,8 @@
 // The front end's list of the session's relays and node servers. A daemon's NodeId is its index, for good.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <array>
 #include <map>
@@ -12,6 +14,7 @@
 #include <vector>
 
 #include "protocol/overlay/messages.h"
+#include "protocol/overlay/node_generations.h"
 #include "protocol/overlay/roster_format.h"
 
 namespace tgfs {
@@ -22,6 +25,9 @@ inline constexpr const char* kUnknownNodesName = "unknown_nodes";
 
 // For `tgfs remove`: the other front end of a session with a standby, whichever role that had last.
 inline constexpr const char* kStandbyName = "standby";
+
+// For a folded set of names from a file.
+inline constexpr size_t kMaxSavedNodeCount = 1 << 20;
 
 struct RosterEntry {
   DaemonIdentity identity;
@@ -58,8 +64,7 @@ struct Admission {
 struct RosterRecord {
   uint64_t session_id = 0;
   PlanSummary summary;
-  std::vector<std::string> node_names;
-  std::vector<uint64_t> generations;  // Of each node, or 0.
+  NamesByGeneration node_names;  // A node that has not joined has the generation 0.
 };
 
 struct RosterUpdate {
@@ -81,7 +86,8 @@ class Roster {
   // complete.
   Status restore_daemons(std::string_view saved);
   // Returns what has changed since the previous call, together with the admission of `joins`, if there is
-  // either. The caller passes `joins` to `join_daemon` once the update is saved.
+  // either. The caller passes `joins` to `join_daemon` once the update is saved. Only a snapshot visits all
+  // entries.
   std::optional<RosterUpdate> take_update(std::span<const Join> joins = {});
   void confirm_update(const RosterUpdate& update) { saved_version_ = update.version; }
   // Makes the next update a snapshot, after a failure to save one.
@@ -98,10 +104,7 @@ class Roster {
 
   // The saved form of the front end's JobHistory.
   const std::string& get_job_history() const { return header_.job_history; }
-  void set_job_history(std::string history) {
-    header_.job_history = std::move(history);
-    request_snapshot();
-  }
+  void set_job_history(std::string history);
 
   void reserve_daemons(size_t count);
   // Lists a node that has not joined yet.
@@ -141,6 +144,10 @@ class Roster {
   // Returns whether the tree must be planned again.
   bool apply_report(const HealthReport& report);
   Status remove_daemons(const NameSet& names);
+  // Returns the daemons whose identity, listing, `revival_count` or `avoided_parents` may have changed since
+  // `clear_unplanned_daemons`.
+  const RangeSet& get_unplanned_daemons() const { return unplanned_daemons_; }
+  void clear_unplanned_daemons() { unplanned_daemons_.erase_range(0, kNoNode); }
   void set_parent(NodeId id, NodeId parent) { entries_[id].parent = parent; }
   // Follows the `set_parent` calls of each plan.
   void count_plan() { ++plan_number_; }
@@ -180,13 +187,24 @@ class Roster {
     std::vector<std::string> front_end_addresses;  // Sorted. Empty without a standby.
     // Folded: the nodes of a lost roster, as far as a record has named them. Only a snapshot has them.
     std::string lost_node_names;
-    std::string job_history;  // Only a snapshot has it.
+    std::string job_history;  // An update has it only if it has changed.
 
     TGFS_FIELDS(id, epoch, lost_plan, version, front_end_addresses, lost_node_names, job_history)
   };
 
-  // Returns the record of the roster as it will be with `joins`.
-  RosterRecord build_record(std::span<const Join> joins) const;
+  struct SavedJoin {
+    std::string name;
+    uint64_t incarnation = 0;
+    uint64_t generation = 0;
+  };
+
+  // An admitted join needs no second save. One that was refused after its save leaves the record.
+  void resolve_saved_joins();
+  // Returns the record of the roster with `new_entries`. `ids` have changed since the previous one.
+  RosterRecord build_record(const RangeSet& ids, std::span<const RosterEntry> new_entries);
+  // Sets the name's element of `recorded_nodes_` from `entry`, which is null if the name has none.
+  void update_recorded_node(const std::string& name, const RosterEntry* entry);
+  const RosterEntry* find_entry(const std::string& name) const;
   bool has_own_summary() const {
     return unknown_nodes_.empty() || (has_lost_plan() && has_names_of_lost_plan());
   }
@@ -195,8 +213,8 @@ class Roster {
   void set_health(NodeId id, std::optional<Health> health, std::string reason);
   // Returns whether the health has changed. `plan_number` is that of the route on which it was observed.
   bool update_health(uint64_t id, Health health, const std::string& reason, uint32_t plan_number);
-  Admission readmit_daemon(RosterEntry& entry, const Join& join);
-  void avoid_parent(RosterEntry& entry);
+  Admission readmit_daemon(NodeId id, const Join& join);
+  void avoid_parent(NodeId id);
   // Returns the refusal of `join`, the generation to offer, or 0 for an admission.
   Result<uint64_t> check_join(const Join& join) const;
   RosterEntry make_entry(const Join& join) const;
@@ -213,7 +231,7 @@ class Roster {
   Header header_;
   uint32_t front_end_id_;
   std::vector<RosterEntry> entries_;
-  std::unordered_map<std::string, NodeId> ids_by_name_;
+  absl::flat_hash_map<std::string, NodeId> ids_by_name_;
   RangeSet nodes_;
   RangeSet relays_;
   RangeSet unknown_nodes_;
@@ -227,6 +245,10 @@ class Roster {
   RangeSet unchecked_nodes_;  // The unmonitored ones that the current round of health checks has yet to ask.
   std::map<NodeId, TimePoint> cut_times_;  // Of nodes that their parents have not reported as up since.
   RangeSet unsaved_daemons_;
+  RangeSet unplanned_daemons_;
+  std::optional<NodeGenerations> recorded_nodes_;  // Those of the last update, if that had a record.
+  std::vector<SavedJoin> saved_joins_;             // Those of the last update.
+  int64_t node_entry_count_ = 0;                   // Includes removed nodes, but not kUnknownNodesName.
   uint64_t name_checksum_ = 0;
   std::set<std::string> awaited_node_names_;  // Those of `lost_node_names` that have no entry.
   uint64_t awaited_name_checksum_ = 0;
@@ -243,6 +265,7 @@ class Roster {
   uint32_t plan_number_ = 0;
   bool has_unsaved_header_ = false;
   bool has_unsaved_front_ends_ = false;
+  bool has_unsaved_job_history_ = false;
   bool is_awaiting_lost_daemons_ = false;
 };
 

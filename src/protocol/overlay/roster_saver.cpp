@@ -1,24 +1,38 @@
 #include "protocol/overlay/roster_saver.h"
 
-#include <unordered_set>
+#include <absl/container/flat_hash_set.h>
 
 #include "base/common/event_log.h"
 
 namespace tgfs {
+namespace {
+
+// Bounds the steps of the event loop that encode and admit a batch.
+constexpr size_t kMaxBatchJoinCount = 4096;
+
+}  // namespace
 
 void RosterSaver::start_save() {
   if (is_saving_) return;
   Joins batch;
   std::vector<Join> admissions;
-  std::unordered_set<std::string> names;
-  Joins queue = std::exchange(queue_, {});
-  for (size_t index = 0; index < queue.joins.size(); ++index) {
-    Join& join = queue.joins[index];
+  std::vector<QueuedJoin> repeated_joins;
+  absl::flat_hash_set<std::string> names;
+  const size_t count = std::min(queue_.size(), kMaxBatchJoinCount);
+  batch.joins.reserve(count);
+  admissions.reserve(count);
+  for (size_t index = 0; index < count; ++index, queue_.pop_front()) {
+    auto& [join, sender] = queue_.front();
     // The decision on a second join of one name depends on the admission of the first.
-    const bool is_first = names.insert(join.identity.name).second;
-    if (is_first && roster_.changes_entry(join)) admissions.push_back(join);
-    (is_first ? batch : queue_).add_join(std::move(join), queue.senders[index]);
+    if (!names.insert(join.identity.name).second) {
+      repeated_joins.push_back(std::move(queue_.front()));
+      continue;
+    }
+    if (roster_.changes_entry(join)) admissions.push_back(join);
+    batch.add_join(std::move(join), sender);
   }
+  queue_.insert(queue_.begin(), std::move_iterator(repeated_joins.begin()),
+                std::move_iterator(repeated_joins.end()));
   struct Save {
     std::optional<RosterUpdate> update;
     Joins joins;
@@ -34,7 +48,7 @@ void RosterSaver::start_save() {
     if (save->update) record_result(*save->update, save->status);
     on_saved_(save->status, save->joins);
     for (const auto& on_done : save->callbacks) on_done();
-    if (save->status || !queue_.joins.empty() || !queued_callbacks_.empty()) start_save();
+    if (save->status || !queue_.empty() || !queued_callbacks_.empty()) start_save();
   };
   environment_.run_blocking(
       [save, write_update = write_update_] {

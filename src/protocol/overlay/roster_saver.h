@@ -1,6 +1,7 @@
 // Saves the roster on a worker thread, and holds each new daemon's join until its entry is saved.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <memory>
 #include <vector>
@@ -9,7 +10,7 @@
 
 namespace tgfs {
 
-// The joins that arrive during one save share the next.
+// The joins that arrive during one save share the next, up to a bound.
 class RosterSaver {
  public:
   // May block. Its calls never overlap.
@@ -39,7 +40,9 @@ class RosterSaver {
         on_saved_(std::move(on_saved)) {}
 
   void set_mirror(Mirror mirror) { mirror_ = std::move(mirror); }
-  void enqueue_join(Join join, std::pair<LinkId, bool> sender) { queue_.add_join(std::move(join), sender); }
+  void enqueue_join(Join join, std::pair<LinkId, bool> sender) {
+    queue_.emplace_back(std::move(join), sender);
+  }
   // Saves the roster's changes and the queued joins. If a save is running, that follows its end.
   void start_save();
   // Saves the roster on this thread, before the event loop runs.
@@ -48,6 +51,8 @@ class RosterSaver {
   void save_changes(std::function<void()> on_done);
 
  private:
+  using QueuedJoin = std::pair<Join, std::pair<LinkId, bool>>;
+
   void record_result(const RosterUpdate& update, const Status& status);
 
   Environment& environment_;
@@ -55,7 +60,7 @@ class RosterSaver {
   Writer write_update_;
   Handler on_saved_;
   Mirror mirror_;
-  Joins queue_;
+  std::deque<QueuedJoin> queue_;
   std::vector<std::function<void()>> queued_callbacks_;
   bool is_saving_ = false;
   bool has_failed_ = false;

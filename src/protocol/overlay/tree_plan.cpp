@@ -4,6 +4,7 @@
 #include <deque>
 #include <iterator>
 #include <map>
+#include <numeric>
 #include <set>
 #include "base/sets/balanced_tree.h"
 
@@ -18,29 +19,45 @@ constexpr size_t kMaxLoadFactor = 4;
 constexpr size_t kMaxFrontEndLoadFactor = 32;
 
 using Subtree = TreePlan::Subtree;
+using Vertex = TreePlan::Vertex;
 
 class TreePlanner {
  public:
-  TreePlanner(const Roster& roster, uint32_t fan_out)
-      : roster_(roster),
-        entries_(roster.get_entries()),
-        fan_out_(fan_out),
-        parents_(entries_.size(), kNoNode),
-        subtrees_(entries_.size()) {
-    for (NodeId id = 0; id < entries_.size(); ++id) {
-      if (entries_[id].has_joined()) daemons_.push_back(id);
-      if (!is_relay(id)) subtrees_[id].lowest_node = id;
+  // `preferred_parents` has the daemon for each `preference_index`, or kNoNode.
+  TreePlanner(const Roster& roster, std::span<const Vertex> vertices, std::vector<NodeId> preferred_parents,
+              uint32_t fan_out)
+      : entries_(roster.get_entries()),
+        vertices_(vertices),
+        preferred_parents_(std::move(preferred_parents)),
+        fan_out_(fan_out) {
+    const bool has_preferences = std::ranges::any_of(
+        vertices, [](const Vertex& vertex) { return vertex.has_joined && vertex.preference_index != 0; });
+    for (NodeId id = 0; id < vertices.size(); ++id) {
+      const bool is_placeholder = vertices[id].is_expected && !has_preferences;
+      has_placeholders_ |= is_placeholder;
+      if (vertices[id].has_joined || is_placeholder) daemons_.push_back(id);
     }
+    clear_tree();
   }
 
   TreePlan::HealthyTree plan_tree() && {
     attach_to_preferred_parents();
     add_upper_levels();
+    if (has_placeholders_) remove_placeholders();
     return {std::move(parents_), std::move(subtrees_)};
   }
 
  private:
-  bool is_relay(NodeId id) const { return entries_[id].identity.role == Role::kRelay; }
+  // The IDs beyond the roster are placeholders for relays.
+  bool is_relay(NodeId id) const { return id >= vertices_.size() || vertices_[id].is_relay; }
+
+  void clear_tree() {
+    parents_.assign(vertices_.size(), kNoNode);
+    subtrees_.assign(vertices_.size(), {});
+    for (const NodeId id : daemons_) {
+      if (!is_relay(id)) subtrees_[id].lowest_node = id;
+    }
+  }
 
   void attach_child(NodeId child, NodeId parent) {
     parents_[child] = parent;
@@ -61,10 +78,8 @@ class TreePlanner {
   }
 
   void attach_to_preferred_parents() {
-    NodeId parent = kNoNode;
     for (const NodeId id : daemons_) {
-      const std::string& name = entries_[id].identity.preferred_parent;
-      if (parent == kNoNode || entries_[parent].identity.name != name) parent = roster_.find_daemon(name);
+      const NodeId parent = preferred_parents_[vertices_[id].preference_index];
       if (parent != kNoNode && is_relay(parent) && can_attach(id, parent)) attach_child(id, parent);
     }
   }
@@ -76,6 +91,18 @@ class TreePlanner {
       (is_relay(id) && subtrees_[id].child_count == 0 ? spare_relays_ : level).push_back(id);
     }
     std::ranges::stable_sort(level, {}, [this](NodeId id) { return subtrees_[id].lowest_node; });
+    // Groups take their relays from the back, so those that joined first form the top, and keep their
+    // positions.
+    const size_t relay_count = count_inner_vertices(level.size(), fan_out_);
+    const auto surplus_begin =
+        spare_relays_.begin() + static_cast<ptrdiff_t>(std::min(relay_count, spare_relays_.size()));
+    const std::vector<NodeId> surplus_relays(surplus_begin, spare_relays_.end());
+    spare_relays_.erase(surplus_begin, spare_relays_.end());
+    while (has_placeholders_ && spare_relays_.size() < relay_count) {
+      spare_relays_.push_back(static_cast<NodeId>(parents_.size()));
+      parents_.push_back(kNoNode);
+      subtrees_.emplace_back();
+    }
     while (level.size() > fan_out_) {
       const size_t group_count = *(compute_level_sizes(level.size(), fan_out_).end() - 2);
       std::vector<NodeId> next_level;
@@ -84,7 +111,41 @@ class TreePlanner {
       if (next_level.size() == level.size()) break;
       level = std::move(next_level);
     }
+    std::ranges::copy(surplus_relays, std::back_inserter(spare_relays_));
+    std::erase_if(spare_relays_, [this](NodeId id) { return id >= vertices_.size(); });
     attach_surplus_relays(level);
+  }
+
+  // Any tree has room for the same number of nodes, so the fan-out holds if the relays suffice for a balanced
+  // one.
+  void remove_placeholders() {
+    std::erase_if(daemons_, [this](NodeId id) { return !vertices_[id].has_joined; });
+    const std::vector<NodeId> planned_parents = std::move(parents_);
+    clear_tree();
+    std::vector<NodeId> adopters;
+    std::vector<NodeId> orphans;
+    for (const NodeId id : daemons_) {
+      if (is_relay(id)) adopters.push_back(id);
+      const NodeId parent = planned_parents[id];
+      if (parent < vertices_.size()) {
+        attach_child(id, parent);
+      } else if (parent != kNoNode && !is_relay(id)) {
+        orphans.push_back(id);
+      }
+    }
+    const size_t max_child_count =
+        std::max(fan_out_, (daemons_.size() + adopters.size()) / (adopters.size() + 1));
+    const auto has_room = [&](NodeId id) { return subtrees_[id].child_count < max_child_count; };
+    std::erase_if(orphans, [&](NodeId id) {
+      const NodeId previous = entries_[id].parent;
+      const bool can_stay = previous != kNoNode && vertices_[previous].has_joined && has_room(previous);
+      if (can_stay) attach_child(id, previous);
+      return can_stay;
+    });
+    for (const NodeId id : orphans) {
+      while (!adopters.empty() && !has_room(adopters.back())) adopters.pop_back();
+      if (!adopters.empty()) attach_child(id, adopters.back());
+    }
   }
 
   // A launch with slow or offline hosts can start more relays than the tree needs. They are idle, but each is
@@ -128,9 +189,11 @@ class TreePlanner {
     }
   }
 
-  const Roster& roster_;
   std::span<const RosterEntry> entries_;
+  std::span<const Vertex> vertices_;
+  std::vector<NodeId> preferred_parents_;
   size_t fan_out_;
+  bool has_placeholders_ = false;  // For nodes that have not joined.
   std::vector<NodeId> daemons_;
   std::vector<NodeId> spare_relays_;
   std::vector<NodeId> parents_;
@@ -238,22 +301,55 @@ class OrphanMover {
 
 }  // namespace
 
-RoutePointer TreePlan::plan_tree(Roster& roster) {
-  healthy_tree_ = TreePlanner(roster, fan_out_).plan_tree();
-  healthy_children_.clear();
-  relays_.clear();
-  cut_off_daemons_.clear();
-  const auto entries = roster.get_entries();
-  for (NodeId id = 0; id < entries.size(); ++id) {
-    if (!entries[id].has_joined()) continue;
-    healthy_children_[healthy_tree_.parents[id]].push_back(id);
-    if (entries[id].identity.role == Role::kRelay) relays_.push_back(id);
-    if (entries[id].avoided_parents.front() != 0) cut_off_daemons_.push_back(id);
+void TreePlan::ChildLists::build_lists(std::span<const NodeId> parents, std::span<const Vertex> vertices) {
+  // A counting sort, with kNoNode + 1 as the key 0. Its second pass shifts the offsets into place.
+  const auto get_key = [&](NodeId id) { return size_t{static_cast<NodeId>(parents[id] + 1)}; };
+  offsets_.assign(parents.size() + 3, 0);
+  for (NodeId id = 0; id < parents.size(); ++id) {
+    if (vertices[id].has_joined) ++offsets_[get_key(id) + 2];
   }
-  parents_ = healthy_tree_.parents;
-  children_ = healthy_children_;
+  std::partial_sum(offsets_.begin(), offsets_.end(), offsets_.begin());
+  children_.resize(offsets_.back());
+  for (NodeId id = 0; id < parents.size(); ++id) {
+    if (vertices[id].has_joined) children_[offsets_[get_key(id) + 1]++] = id;
+  }
+}
+
+std::span<const NodeId> TreePlan::ChildLists::get_children(NodeId parent) const {
+  const size_t key = static_cast<NodeId>(parent + 1);
+  return std::span(children_).subspan(offsets_[key], offsets_[key + 1] - offsets_[key]);
+}
+
+void TreePlan::update_vertex(NodeId id, const RosterEntry& entry) {
+  const DaemonIdentity& identity = entry.identity;
+  vertices_[id] = {.preference_index =
+                       preference_indexes_.try_emplace(identity.preferred_parent, preference_indexes_.size())
+                           .first->second,
+                   .is_relay = identity.role == Role::kRelay,
+                   .has_joined = entry.has_joined(),
+                   .is_expected = identity.role == Role::kNode && identity.incarnation == 0 &&
+                                  !entry.is_removed && identity.name != kUnknownNodesName};
+  entry.has_joined() && entry.avoided_parents.front() != 0 ? cut_off_daemons_.insert(id)
+                                                           : cut_off_daemons_.erase(id);
+}
+
+RoutePointer TreePlan::plan_tree(Roster& roster) {
+  const auto entries = roster.get_entries();
+  changed_daemons_ = roster.get_unplanned_daemons();
+  changed_daemons_.insert_range(vertices_.size(), entries.size());
+  roster.clear_unplanned_daemons();
+  vertices_.resize(entries.size());
+  changed_daemons_.for_each([&](uint64_t id) { update_vertex(static_cast<NodeId>(id), entries[id]); });
+  std::vector<NodeId> preferred_parents(preference_indexes_.size());
+  for (const auto& [name, index] : preference_indexes_) preferred_parents[index] = roster.find_daemon(name);
+  healthy_tree_ = TreePlanner(roster, vertices_, std::move(preferred_parents), fan_out_).plan_tree();
+  healthy_children_.build_lists(healthy_tree_.parents, vertices_);
+  relays_.clear();
+  for (NodeId id = 0; id < vertices_.size(); ++id) {
+    if (vertices_[id].is_relay && vertices_[id].has_joined) relays_.push_back(id);
+  }
+  parents_.resize(entries.size(), kNoNode);
   routes_.resize(entries.size());
-  is_stale_.assign(entries.size(), true);
   return repair_tree(roster);
 }
 
@@ -261,39 +357,39 @@ RoutePointer TreePlan::repair_tree(Roster& roster) {
   const auto entries = roster.get_entries();
   std::vector<NodeId> orphans;
   for (const NodeId relay : relays_) {
-    if (entries[relay].has_failed()) std::ranges::copy(healthy_children_[relay], std::back_inserter(orphans));
+    if (entries[relay].has_failed())
+      std::ranges::copy(healthy_children_.get_children(relay), std::back_inserter(orphans));
   }
-  for (const NodeId id : cut_off_daemons_) {
+  cut_off_daemons_.for_each([&](uint64_t id) {
     const NodeId parent = healthy_tree_.parents[id];
     if (parent != kNoNode && !entries[parent].has_failed() && entries[id].avoids_parent(entries[parent]))
-      orphans.push_back(id);
-  }
+      orphans.push_back(static_cast<NodeId>(id));
+  });
   std::ranges::sort(orphans);
   const std::vector<NodeId> old_parents =
       std::exchange(parents_, OrphanMover(roster, fan_out_, healthy_tree_).move_orphans(orphans, relays_));
-  for (NodeId id = 0; id < parents_.size(); ++id) {
-    if (is_stale_[id] || parents_[id] != old_parents[id]) roster.set_parent(id, parents_[id]);
-    if (parents_[id] == old_parents[id]) continue;
-    std::vector<NodeId>& old_siblings = children_[old_parents[id]];
-    old_siblings.erase(std::ranges::lower_bound(old_siblings, id));
-    std::vector<NodeId>& siblings = children_[parents_[id]];
-    siblings.insert(std::ranges::lower_bound(siblings, id), id);
-    for (NodeId ancestor : {old_parents[id], parents_[id]}) {
-      for (; ancestor != kNoNode; ancestor = parents_[ancestor]) is_stale_[ancestor] = true;
+  children_.build_lists(parents_, vertices_);
+  is_stale_.assign(parents_.size(), false);
+  const auto invalidate_routes = [&](NodeId id) {
+    roster.set_parent(id, parents_[id]);
+    for (NodeId ancestor : {id, old_parents[id]}) {
+      for (; ancestor != kNoNode && !is_stale_[ancestor]; ancestor = parents_[ancestor])
+        is_stale_[ancestor] = true;
     }
+  };
+  changed_daemons_.for_each([&](uint64_t id) { invalidate_routes(static_cast<NodeId>(id)); });
+  changed_daemons_.erase_range(0, kNoNode);
+  for (NodeId id = 0; id < parents_.size(); ++id) {
+    if (parents_[id] != old_parents[id]) invalidate_routes(id);
   }
   roster.count_plan();
-  RoutePointer route = seal_route({.children = build_children(roster, kNoNode)});
-  is_stale_.assign(is_stale_.size(), false);
-  return route;
+  return seal_route({.children = build_children(roster, kNoNode)});
 }
 
 std::vector<RoutePointer> TreePlan::build_children(const Roster& roster, NodeId parent) {
-  const auto position = children_.find(parent);
-  if (position == children_.end()) return {};
   std::vector<RoutePointer> routes;
-  routes.reserve(position->second.size());
-  for (const NodeId id : position->second) {
+  routes.reserve(children_.get_children(parent).size());
+  for (const NodeId id : children_.get_children(parent)) {
     RoutePointer& route = routes_[id];
     if (is_stale_[id]) {
       const RosterEntry& entry = roster.get_entries()[id];

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <random>
 
 namespace tgfs {
 namespace {
@@ -61,6 +62,71 @@ TEST(RosterTest, RecordHasANodeBeforeItsAdmission) {
   Roster successor(/*id=*/2);
   successor.apply_record(update.record.value());
   EXPECT_EQ(successor.count_unknown_nodes(), 2U);
+}
+
+std::map<std::string, uint64_t> list_generations(const RosterRecord& record) {
+  std::map<std::string, uint64_t> generations;
+  for (const auto& [generation, runs] : record.node_names) {
+    for (const NameRun& run : runs) {
+      for (uint32_t index = 0; index < run.count; ++index)
+        EXPECT_TRUE(generations.emplace(get_name(run, index), generation).second);
+    }
+  }
+  return generations;
+}
+
+TEST(RosterTest, UpdatesHaveTheSameRosterAndRecordAsASnapshot) {
+  std::mt19937 random(1);
+  Roster roster(/*id=*/1);
+  const auto choose_name = [&] {
+    const uint64_t number = random() % 120;
+    return std::array{fmt::format("cn{}", number), fmt::format("cn{:03}.ib", number),
+                      std::string("login")}[number % 3];
+  };
+  for (int count = 0; count < 20; ++count) roster.expect_node(choose_name());
+  std::string saved;
+  for (uint64_t step = 1; step < 1000; ++step) {
+    const std::array joins{Join{{.name = choose_name(), .incarnation = step}, step}};
+    Roster copy = roster;
+    copy.request_snapshot();
+    const RosterUpdate snapshot = copy.take_update(joins).value();
+    const RosterUpdate update = roster.take_update(joins).value();
+    ASSERT_EQ(list_generations(update.record.value()), list_generations(snapshot.record.value())) << step;
+    ASSERT_EQ(update.record.value().summary.roster, snapshot.record.value().summary.roster);
+    saved = apply_update(saved, update);
+    roster.confirm_update(update);
+    Roster restored;
+    ASSERT_TRUE(restored.restore_daemons(saved));
+    ASSERT_EQ(restored.get_job_history(), roster.get_job_history());
+    ASSERT_EQ(restored.get_summary(), update.record.value().summary.roster) << step;
+
+    if (random() % 4 == 0) std::ignore = roster.remove_daemons(NameSet::parse(choose_name()).value());
+    if (random() % 4 == 0) roster.set_job_history(std::to_string(step));
+    ASSERT_TRUE(roster.join_daemon(joins.front()));
+    if (random() % 4 == 0)
+      std::ignore = roster.remove_daemons(NameSet::parse(joins.front().identity.name).value());
+  }
+}
+
+TEST(RosterTest, JoinThatIsRefusedAfterItsSaveLeavesTheRecord) {
+  Roster roster;
+  roster.expect_node("cn0");
+  ASSERT_TRUE(roster.take_update(std::array{Join{{.name = "cn1", .incarnation = 1}}}));
+  roster.expect_node("cn2");
+  EXPECT_FALSE(list_generations(roster.take_update().value().record.value()).contains("cn1"));
+}
+
+TEST(RosterTest, SizeOfAnUpdateDoesNotDependOnTheRoster) {
+  Roster roster;
+  for (int index = 0; index < 10'000; ++index) roster.expect_node(fmt::format("cn{}", index));
+  ASSERT_TRUE(roster.take_update());
+  const std::array joins{Join{{.name = "cn5000", .incarnation = 1}, /*generation=*/1}};
+  const RosterUpdate update = roster.take_update(joins).value();
+  EXPECT_LE(update.record.value().node_names.at(0).size(), 5U);
+  ASSERT_TRUE(roster.join_daemon(joins.front()));
+  EXPECT_FALSE(roster.take_update()) << "the admitted join is saved a second time";
+  roster.set_job_history("history");
+  EXPECT_LT(roster.take_update().value().bytes.size(), 256U);
 }
 
 TEST(RosterTest, OnlyJoinsAfterTheAdmissionShowThatANodeIsCutOffFromItsParent) {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
 #include <map>
 #include <random>
 #include <set>
@@ -72,6 +73,107 @@ TEST(TreePlanTest, RepairRebuildsOnlyTheAffectedPaths) {
   EXPECT_FALSE(relay.contains(roster.get_entries().front().parent));
   // The root, and two levels for the failed relay and for each of four adopters.
   EXPECT_LE(routes.size() - initial_count, 11);
+}
+
+// The daemons of a launch, in the order of their joins. The roster expects the nodes.
+std::vector<Join> prepare_launch(Roster& roster, size_t node_count, size_t relay_count,
+                                 std::mt19937& random) {
+  std::vector<Join> joins;
+  for (size_t index = 0; index < node_count + relay_count; ++index) {
+    joins.push_back({{.name = std::to_string(index),
+                      .role = index < node_count ? Role::kNode : Role::kRelay,
+                      .incarnation = index + 1}});
+    if (index < node_count) roster.expect_node(joins.back().identity.name);
+  }
+  std::ranges::shuffle(joins, random);
+  return joins;
+}
+
+size_t find_max_child_count(const Route& route) {
+  size_t max_count = route.children.size();
+  for (const RoutePointer& child : route.children)
+    max_count = std::max(max_count, find_max_child_count(*child));
+  return max_count;
+}
+
+// Returns the number of links that the plans of a launch need, with one plan for each join.
+size_t count_links(Roster& roster, std::span<const Join> joins, uint32_t fan_out) {
+  TreePlan plan(fan_out);
+  std::set<std::pair<NodeId, NodeId>> links;
+  for (const Join& join : joins) {
+    EXPECT_TRUE(roster.join_daemon(join));
+    plan.plan_tree(roster);
+    for (NodeId id = 0; id < roster.get_entries().size(); ++id) {
+      if (roster.get_entries()[id].has_joined()) links.emplace(roster.get_entries()[id].parent, id);
+    }
+  }
+  return links.size();
+}
+
+TEST(TreePlanTest, JoinOfAnExpectedNodeOrItsRelayMovesFewDaemons) {
+  for (const bool are_relays_first : {true, false}) {
+    std::mt19937 random(1);
+    Roster roster;
+    std::vector<Join> joins = prepare_launch(roster, 500, count_inner_vertices(500, 8), random);
+    if (are_relays_first)
+      std::ranges::stable_sort(joins, {}, [](const Join& join) { return join.identity.role; });
+    EXPECT_LE(count_links(roster, joins, /*fan_out=*/8), joins.size() * (are_relays_first ? 1 : 3));
+  }
+}
+
+TEST(TreePlanTest, FanOutHoldsWhileExpectedNodesAreAbsent) {
+  std::mt19937 random(1);
+  for (int launch = 0; launch < 300; ++launch) {
+    const uint32_t fan_out = std::array{2, 3, 8}[launch % 3];
+    const size_t node_count = 1 + random() % 80;
+    Roster roster;
+    TreePlan plan(fan_out);
+    RangeSet nodes;
+    size_t relay_count = 0;
+    for (const Join& join : prepare_launch(roster, node_count, random() % (2 * node_count), random)) {
+      ASSERT_TRUE(roster.join_daemon(join));
+      join.identity.role == Role::kNode ? nodes.insert(roster.find_daemon(join.identity.name))
+                                        : void(++relay_count);
+      const RoutePointer route = plan.plan_tree(roster);
+      ASSERT_EQ(route->nodes, nodes);
+      if (nodes.empty() || relay_count < count_inner_vertices(nodes.size(), fan_out)) continue;
+      ASSERT_LE(find_max_child_count(*route), fan_out)
+          << nodes.size() << " of " << node_count << " nodes, " << relay_count << " relays";
+    }
+  }
+}
+
+TEST(TreePlanTest, PlanAfterAnyChangesEqualsAFirstPlan) {
+  std::mt19937 random(1);
+  Roster roster;
+  TreePlan plan(/*fan_out=*/3);
+  for (uint64_t step = 1; step < 2000; ++step) {
+    const uint64_t index = random() % 60;
+    const std::string name = std::to_string(index);
+    const NodeId id = roster.find_daemon(name);
+    if (const uint64_t action = random() % 8; action == 0 && id != kNoNode) {
+      roster.apply_report({.faults = {{RangeSet::from_value(id)}}});
+      std::ignore = roster.remove_daemons(NameSet::parse(name).value());
+    } else if (action < 3 && id != kNoNode) {
+      const RosterEntry entry = roster.get_entries()[id];
+      ASSERT_TRUE(roster.join_daemon({entry.identity, entry.generation, /*has_been_admitted=*/true}));
+    } else if (action < 5 && id != kNoNode) {
+      roster.apply_report(random() % 2 == 0 ? HealthReport{.up = RangeSet::from_value(id)}
+                                            : HealthReport{.faults = {{RangeSet::from_value(id)}}});
+    } else {
+      ASSERT_TRUE(
+          roster.join_daemon({{.name = name,
+                               .role = index < 20 ? Role::kRelay : Role::kNode,
+                               .incarnation = step,
+                               .preferred_parent = random() % 2 == 0 ? std::to_string(random() % 25) : ""},
+                              step}));
+    }
+    if (random() % 3 == 0) continue;
+    Roster copy = roster;
+    ASSERT_EQ(plan.plan_tree(roster)->digest, TreePlan(/*fan_out=*/3).plan_tree(copy)->digest) << step;
+    for (NodeId other = 0; other < roster.get_entries().size(); ++other)
+      ASSERT_EQ(roster.get_entries()[other].parent, copy.get_entries()[other].parent) << step;
+  }
 }
 
 TEST(TreePlanTest, FanOutHoldsWithAnySurplusOfRelays) {
