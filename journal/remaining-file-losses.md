@@ -40,6 +40,20 @@ The first version also committed after a refused `ftruncate`, which kept the ver
 | A name that is a file on some members and a directory on others | Its lookup is the same request for `NAME/x` and for `> NAME`. The kernel fails the first for a file and the second for a directory, without another request. So `stray_file_hides_directory_on_mount.sh` can pass only if a write beside a stray directory fails. |
 | A line that is truncated away between polls | [GNU tail loses it too](log-gaps.md#what-no-design-removes). |
 
+## Demonstrations to check
+
+Each row has two runs that tgfs cannot tell apart when it must decide, and that need different results. To see the requests of the first three, mount
+`bindfs -d -o direct_io,entry_timeout=0,attr_timeout=0 real view`, and read its trace.
+
+| open case | the two runs | what both send |
+| --- | --- | --- |
+| `append_flag_after_truncation_overwrites_other_writer` | After `O_TRUNC`, `pwritev2` at 0 with and without `RWF_APPEND`. Only the first belongs after the job's line. | `WRITE 1 bytes to 0 flags: 0x8001`. Without `atomic_o_trunc`, a `SETATTR` reply could set the end marker, but an open would not show `O_TRUNC`, which a group needs. |
+| `install_from_local_path_deletes_source` | `install real/f view/f`, and a program that calls `stat` twice and then `unlink` | Lookups and `UNLINK`, and nothing after it, since the source's open fails outside the mount. The second run must remove the file. |
+| `stray_file_hides_directory_on_mount` | `cat view/f/x` if `f` is a file, and `: > view/d` if `d` is a directory | Each fails after its `LOOKUP`, with no further request, so either type fails one. The majority's type would fail fewer, but each lookup would then wait for all nodes instead of one. |
+| `brief_diff_of_removable_group_reports_false_difference` | `tar --remove-files` or `find -empty -delete` of a file of size 0, and `rm` | `stat` and `unlink`. So only a nonzero size protects the members, and `diff -q` trusts it. The merged result's own size would suit both, but would make each `stat` read every member. |
+| `commit_drops_append_of_running_job`, without `FALLOC_FL_COLLAPSE_RANGE` | A job appends between the last `fstat` and the `ftruncate`, or it does not. | Both calls return the same, and the file is the same afterward. No call excludes an appender: locks are advisory, and a lease fails with `EAGAIN` while the job has the file open. |
+| `tail_misses_line_removed_between_polls` | Append `second`, truncate to the old size, append `third`; or only append `third`. | The same size and bytes at the next poll. inotify merges successive `IN_MODIFY` events, has no size in them, and sees no other host. |
+
 ## Neither removed nor shown to be inevitable
 
 - **The false `ENOENT` of a view** has [no known cause](one-path-for-membership.md#the-false-enoent-of-a-view).

@@ -55,8 +55,7 @@ the whole file can meet. An interrupted commit leaves a mix of both contents, wh
 | bug | attempt or demonstration |
 | --- | --- |
 | `RWF_APPEND` as the first write after `O_TRUNC` precedes a job's line | Both lines are now kept. The kernel resets the size after the reply to the open, and sends the request of a `pwrite` at 0 ([shown on bindfs](remaining-file-losses.md)). Treating that as an append would misplace each later write. |
-| A job's append during a commit on tmpfs, Btrfs or a network file system, or the first since the open | They have no collapse or no reliable lock, and Linux has no conditional truncation. Members that share such a file can also repeat bytes. |
-| A file that several members share gets an append once for each | Not built. An election needs a marker that all hosts see: a file, an attribute or a lock, none of which every file system has. The losers would report `ok` before the winner has written, and a library's open has no request to hold it in. |
+| A job's append during a commit on tmpfs, Btrfs or a network file system, or the first since the open | They have no collapse or no reliable lock, and Linux has no conditional truncation. See the [demonstration](remaining-file-losses.md#demonstrations-to-check). |
 | A rewrite through another node, by another name, at the same instant or before a front end's crash, follows the new content if the old one is its prefix | The node sees the same file as after an append. Ordering all writes of one name in the front end would let a hung node delay the others. |
 | Bash and gfortran ignore a failed commit at `close` | [As on any FUSE file system](remaining-file-losses.md). Appends now fail in `write`. |
 | `sendfile` after `SEEK_END`; on Linux 6.1, a close beside a pending write | The kernel [answers the first without a request](mount-page-cache.md), and holds the second on its inode lock. A group's close must commit, so it cannot use `FOPEN_NOFLUSH`. |

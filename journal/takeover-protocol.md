@@ -45,6 +45,16 @@ the first results of each start with a fixed port partial, and with them each gr
 witnesses on other hosts, which join after 0.75 s of silence, and the wait is 1.5 s. If those are all paused or cut off and the record beside the key is lost,
 the start cannot be told from a first one: `complete_without_paused_nodes.sh` stays open.
 
+## Three histories that stay open
+
+In each, one front end gets the same inputs in two runs that need different results. So no rule that it follows alone is right in both.
+
+| history | the other run | the only way out |
+| --- | --- | --- |
+| `complete_without_paused_nodes`: no directory, no record, and every old daemon is paused or cut off | A first start with that key and port. A paused daemon sends nothing, and the pause has no bound, so no wait separates the two. | Never say `complete` without expected nodes. That ends the documented start without them, in which each quorum needs a known total. |
+| A rebooted front end behind a firewall that rejects all of its connections | Both front ends and the witnesses have ended. `reject with tcp reset` sends the segment that a closed port does. | Wait for the operator after each loss of both, as for a silent host. Not built: `tgfs up` would need to log in to the other host before it starts a front end. Telling an ICMP refusal from a reset would cover only some firewalls. |
+| Two hosts: the standby takes over during a cut, changes a group, and loses its roster | It only reboots during the cut. The primary then has the right members, and must keep them. In both runs it sees a silence, and then an empty standby. | A successor alone confirms no change of a named group. Then the loss of the primary, which is one fault, refuses `mkdir` until the operator acts. A third host removes the history. |
+
 ## What it costs
 
 | situation | before | now |

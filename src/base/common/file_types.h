@@ -117,6 +117,7 @@ enum class WriteMode : uint8_t {
   kSync,             // As fsync.
   kSetTime,          // Sets the modification time.
   kSetPermissions,   // Sets them to `creation_permissions`.
+  kEndElection,      // Follows a kOpen with `group_change_id`. Fails with EALREADY if another member has won.
 };
 
 constexpr bool has_data(WriteMode mode) { return mode < WriteMode::kCheckAccess; }
@@ -157,6 +158,12 @@ struct WriteRequest {
   std::optional<uint64_t> expected_size;  // kResize fails with ESPIPE if the file has another size.
   // Unless 0, marks a new file until the next kOpen, so that members that share the directory recognize it.
   uint64_t creation_token = 0;
+  // Unless 0, the members that are one file elect one of them to append in a kOpen, and take turns in a
+  // kCommit.
+  uint64_t group_change_id = 0;
+  Duration turn_timeout{};
+  bool has_elected_appender = false;  // Every member has had that kOpen, so only its winners append.
+  uint64_t undo_id = 0;               // This kDiscard restores the file of that NameChange::undo_id.
   uint64_t range_size = 0;
   // The size of the open's appends that have succeeded. A member that fails this request commits only those.
   uint64_t confirmed_append_size = 0;
@@ -181,8 +188,9 @@ struct WriteRequest {
   TGFS_FIELDS(data, mode, offset, creation_permissions, should_truncate, should_sync, needs_replacement,
               sequence_number, is_continuation, needs_earlier_requests, may_stage, may_end_call,
               may_repeat_file, is_copied, is_deferred, is_unused, may_have_reader, should_undo_append,
-              is_append_only, expected_size, creation_token, range_size, confirmed_append_size,
-              other_rewrites, modification_seconds, modification_nanoseconds, lease_owner, open_lease_owners)
+              is_append_only, expected_size, creation_token, group_change_id, turn_timeout,
+              has_elected_appender, undo_id, range_size, confirmed_append_size, other_rewrites,
+              modification_seconds, modification_nanoseconds, lease_owner, open_lease_owners)
 };
 
 enum class OpenMode : uint8_t {

@@ -48,11 +48,12 @@ struct NameChange {
   // A program on the mount takes a group's symbolic link for its target, and gets no report. So its change
   // follows no link, and without an explicit quorum it starts only if every member can apply it.
   bool is_on_mount = false;
+  uint64_t undo_id = 0;  // Unless 0, kUnlink keeps a copy of a small file. See removed_files.h.
 
   TGFS_FIELDS(action, permissions, kept_permissions, kept_directory_permissions, expected_permissions,
               makes_parents, may_be_needless, may_replace, replaces_name, needs_directory, needs_absence,
               has_tool_checks, expected_inode_number, expected_directory_number, ascent_count, destination,
-              link_target, is_on_mount)
+              link_target, is_on_mount, undo_id)
 };
 
 // The data of the front end's write to each member.

@@ -4,6 +4,7 @@
 #include <array>
 
 #include "provider/entry/basic_entries.h"
+#include "provider/exports/removed_files.h"
 
 namespace tgfs {
 namespace {
@@ -48,6 +49,9 @@ Status resize_file(const FileDescriptor& file, const WriteRequest& request) {
 }  // namespace
 
 Status FileWriter::apply_request(const WriteRequest& request) {
+  election_claim_.release_claim();
+  if (request.mode == WriteMode::kEndElection)
+    return has_lost_election_ ? make_error(EALREADY, "another member appends to this file") : Status();
   if (request.mode == WriteMode::kSync) return sync_file();
   if (request.mode == WriteMode::kSetTime) return set_modification_time(request);
   if (request.mode == WriteMode::kSetPermissions) return set_permissions(request);
@@ -73,6 +77,15 @@ void FileWriter::discard_writes(const WriteRequest& request) {
   if (!has_staged_writes() && (!appender_ || !request.should_undo_append)) return;
   const auto lock = state_->lock_inode();
   replacement_.reset();
+  if (request.undo_id != 0) {
+    const Status restored = request.check_expiry().and_then([&] {
+      return writable_->change_file(
+          /*is_append=*/false,
+          std::bind_front(restore_removed_file, request.undo_id, std::cref(*lookup_.directory->inode)));
+    });
+    if (!restored)
+      status_ = make_error(EINPROGRESS, "cannot restore the removed file: {}", restored.error().message);
+  }
   const Result<bool> has_effect = request.should_undo_append
                                       ? appender_->undo_appends(request)
                                       : appender_->commit_confirmed_appends(request.confirmed_append_size);
@@ -106,6 +119,7 @@ Status FileWriter::prepare_commit(const WriteRequest& request) {
 Status FileWriter::commit_writes(const WriteRequest& request) {
   if (!has_staged_writes()) return appender_->commit_appends();
   const Status status = replacement_ ? prepare_commit(request).and_then([&] {
+    const auto turn = wait_for_commit_turn(*lookup_.target, *file_.get_inode(), request);
     return state_->commit_replacement(*std::exchange(replacement_, nullptr), request);
   })
                                      : appender_->commit_appends();
@@ -129,11 +143,16 @@ Status FileWriter::apply_part(const WriteRequest& request) {
 }
 
 Status FileWriter::apply_in_place(const WriteRequest& request) {
+  // If the call fails elsewhere, this member does not know what the elected one has done.
+  const bool is_represented = request.has_elected_appender && has_lost_election_;
+  has_call_effect_ |= is_represented;
   if (request.mode == WriteMode::kPrepareCommit) return prepare_commit(request);
   if (request.mode == WriteMode::kCommit) return commit_writes(request);
   if (request.mode == WriteMode::kOpen) return open_for_writes(request);
   Status status;
-  if (request.mode == WriteMode::kAppend && !replacement_) {
+  if (request.mode == WriteMode::kAppend && is_represented) {
+    state_->commit_earlier_appends();
+  } else if (request.mode == WriteMode::kAppend && !replacement_) {
     status = appender_->append_data(request).map([this](bool has_effect) { has_call_effect_ |= has_effect; });
   } else {
     status = replacement_ ? Status() : commit_writes(request);
@@ -165,6 +184,9 @@ Status FileWriter::open_for_writes(const WriteRequest& request) {
     if (std::exchange(has_creation_token_, false)) set_access_time(file, {0, UTIME_NOW});
     return Status();
   });
+  if (status && request.group_change_id != 0 && !file_.get_inode()->is_pseudo_file())
+    has_lost_election_ =
+        !election_claim_.claim_file(*lookup_.target, *file_.get_inode(), request.group_change_id);
   // Each write to a pseudo file is a command, whose error its caller needs at once.
   if (!status || !request.should_truncate || file_.get_inode()->is_pseudo_file()) return status;
   state_->commit_all_appends();

@@ -4,6 +4,7 @@
 #include "provider/exports/exported_entries.h"
 #include "provider/exports/file_appender.h"
 #include "provider/exports/pinned_file.h"
+#include "provider/exports/shared_members.h"
 #include "provider/exports/staged_file.h"
 
 namespace tgfs {
@@ -49,6 +50,8 @@ class FileWriter {
   std::shared_ptr<StagedReplacement> replacement_;
   ReaderTable::Version reader_version_ = 0;  // At the start of `replacement_`.
   std::unique_ptr<StagedFile> new_file_;     // For a rename.
+  MemberClaim election_claim_;
+  bool has_lost_election_ = false;
   bool is_replaced_ = false;
   bool has_creation_token_ = false;
   uint64_t sequence_number_ = 0;  // Of the latest request.

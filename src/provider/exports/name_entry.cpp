@@ -7,6 +7,8 @@
 #include "provider/entry/basic_entries.h"
 #include "provider/exports/directory_removal.h"
 #include "provider/exports/exported_entries.h"
+#include "provider/exports/removed_files.h"
+#include "provider/exports/shared_members.h"
 #include "provider/exports/staged_file.h"
 #include "provider/exports/writable_inode.h"
 
@@ -45,12 +47,13 @@ bool is_same_inode(const InodePointer& inode, const InodePointer& other) {
 class NameOperation {
  public:
   NameOperation(const WriteRequest& request, const NameCommand& command, const FileLookup& lookup,
-                std::vector<LocationPointer> directories)
+                std::vector<LocationPointer> directories, MemberClaim& claim)
       : request_(request),
         command_(command),
         change_(command.change),
         lookup_(lookup),
-        directories_(std::move(directories)) {}
+        directories_(std::move(directories)),
+        claim_(claim) {}
 
   // `opened_inode` is what had the name at the open.
   Status run_command(InodePointer opened_inode) {
@@ -67,17 +70,22 @@ class NameOperation {
       return status;
     if (change_.action == NameAction::kMakeDirectory) return make_directory();
     if (change_.action == NameAction::kMakeLink) return make_link();
-    if (change_.action != NameAction::kSetPermissions) {
-      if (Status status = lock_name(); !status) return status;
-    }
-    if (change_.action == NameAction::kRename) return rename_entry();
-    if (!has_source()) return report_no_work(make_not_found_error(lookup_.name));
-    return change_.action == NameAction::kSetPermissions ? set_permissions() : remove_entry();
+    if (change_.action == NameAction::kSetPermissions) return change_source();
+    if (Status status = lock_name(); !status || !claim_change()) return status;
+    Status status = change_source();
+    if (!status) claim_.release_claim();
+    return status;
   }
 
   bool has_effect() const { return has_effect_; }
 
  private:
+  Status change_source() {
+    if (change_.action == NameAction::kRename) return rename_entry();
+    if (!has_source()) return report_no_work(make_not_found_error(lookup_.name));
+    return change_.action == NameAction::kSetPermissions ? set_permissions() : remove_entry();
+  }
+
   Status pin_name(const LocationPointer& directory) {
     return pin_child(directory, lookup_.name, Blocking::kAllowed).map([this](LocationPointer location) {
       location_ = std::move(location);
@@ -107,7 +115,7 @@ class NameOperation {
   // turns. A directory that takes no lock file, as on a full disk, is changed without one.
   Status lock_name() {
     const LocationPointer directory = location_->parent;
-    const uint64_t lock_number = command_.group_change_id ^ std::hash<std::string>()(lookup_.name);
+    const uint64_t lock_number = compute_lock_number(command_.group_change_id, lookup_.name);
     Duration delay = std::chrono::microseconds(200);
     for (; command_.group_change_id != 0 && !is_check() && has_source();
          delay = std::min(2 * delay, kMaxLockRetryDelay)) {
@@ -120,6 +128,18 @@ class NameOperation {
       if (Status status = pin_name(directory); !status || !is_busy) return status;
     }
     return {};
+  }
+
+  // Returns false if another member has made the change. A FUSE file system that works with paths can give
+  // the name's next file the same identity, so there a second lock file stays until all members have
+  // finished.
+  bool claim_change() {
+    const InodePointer& directory = location_->parent->inode;
+    if (command_.group_change_id == 0 || is_check() || !opened_inode_ || !directory->is_on_fuse())
+      return true;
+    const uint64_t number = compute_lock_number(~command_.group_change_id, lookup_.name);
+    return lock_ && has_source() ? claim_.claim_lock_file(directory, number)
+                                 : !TemporaryName::has_lock(*directory, number);
   }
 
   Status finish_change(const Location& directory) {
@@ -232,6 +252,7 @@ class NameOperation {
       return check_writable(*directory).and_then([&] {
         return needs_directory ? check_empty(*location_) : Status();
       });
+    if (change_.undo_id != 0) save_removed_file(change_.undo_id, *directory->inode, *location_->inode);
     // NFS would give a pinned file a temporary name instead.
     location_.reset();
     opened_inode_.reset();
@@ -364,6 +385,7 @@ class NameOperation {
   const NameChange& change_;
   const FileLookup& lookup_;
   const std::vector<LocationPointer> directories_;  // Of the path, from the export's root.
+  MemberClaim& claim_;
   InodePointer opened_inode_;
   LocationPointer location_;  // Of the name, now.
   std::unique_ptr<TemporaryName> lock_;
@@ -386,9 +408,11 @@ class NameEntry final : public ExportedEntry {
     const Result<NameCommand> command = decode_value<NameCommand>(request.data);
     if (!command) return forward_error(command);
     const bool is_applied = command->phase == NameCommand::Phase::kApply;
-    if (command->phase == NameCommand::Phase::kAudit)
+    if (command->phase == NameCommand::Phase::kAudit) {
+      claim_.release_claim();
       return has_effect_ ? make_error(EALREADY, "this member has made the change") : Status();
-    NameOperation operation(request, *command, get_lookup(), directories_);
+    }
+    NameOperation operation(request, *command, get_lookup(), directories_, claim_);
     Status status = operation.run_command(is_applied ? std::move(opened_inode_) : opened_inode_);
     has_effect_ |= operation.has_effect();
     if (!status || command->phase != NameCommand::Phase::kCancel) return status;
@@ -398,6 +422,7 @@ class NameEntry final : public ExportedEntry {
  private:
   const std::vector<LocationPointer> directories_;
   InodePointer opened_inode_;
+  MemberClaim claim_;
   bool has_effect_ = false;
 };
 

@@ -66,6 +66,13 @@ Result<std::unique_ptr<TemporaryName>> TemporaryName::create_lock(InodePointer d
   return name;
 }
 
+bool TemporaryName::has_lock(const Inode& directory, uint64_t number) {
+  struct statx status {};
+  return statx(directory.get_descriptor(), format_name(number).c_str(),
+               AT_SYMLINK_NOFOLLOW | AT_STATX_FORCE_SYNC, STATX_NLINK, &status) == 0 &&
+         status.stx_nlink > 0;
+}
+
 Result<std::unique_ptr<TemporaryName>> TemporaryName::reserve_text(InodePointer directory, std::string text) {
   Registry& registry = get_registry();
   std::unique_lock lock(registry.mutex);

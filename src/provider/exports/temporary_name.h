@@ -17,6 +17,7 @@ class TemporaryName {
   // Creates the file of `number`, which excludes every other caller with that number and directory, on any
   // host. Returns EEXIST while another one has it.
   static Result<std::unique_ptr<TemporaryName>> create_lock(InodePointer directory, uint64_t number);
+  static bool has_lock(const Inode& directory, uint64_t number);
 
   TemporaryName(const TemporaryName&) = delete;
   TemporaryName& operator=(const TemporaryName&) = delete;

@@ -55,21 +55,24 @@ void open_path(fuse_req_t request, const std::string& path, const InodePointer& 
                                             .lookup_duration = lookup_duration,
                                             .open_file_count = count_open_files(state, thread, flags),
                                             .will_apply_open_flags = true};
-  const auto apply_flags = [request, thread, path, settings,
+  const uint64_t undo_id = is_opened_for_writing(flags) ? state.sources.take_undo_id(thread, path) : 0;
+  const auto apply_flags = [request, thread, path, settings, undo_id,
                             reply = std::move(reply)](const FilePointer& file) {
     const bool is_read_only = !is_opened_for_writing(settings.flags) && (settings.flags & O_CREAT) == 0;
     if (is_read_only || file->get_traits().has_repeatable_writes) return reply(file);
     const Callback<void> finish =
         make_callback<void>(request, OnInterrupt::kContinue, [reply, file] { reply(file); });
-    change_file(
-        *file,
-        {.kind = ChangeKind::kApplyOpenFlags, .flags = settings.flags, .permissions = settings.permissions},
-        [=, weak_state = get_state(request).weak_from_this()](const Status& status) {
-          if (const auto live_state = weak_state.lock();
-              live_state && !status && status.error().code == ESPIPE)
-            live_state->refused_updates.record_refusal(thread, path, settings.flags);
-          finish(status);
-        });
+    change_file(*file,
+                {.kind = ChangeKind::kApplyOpenFlags,
+                 .size = (settings.flags & O_EXCL) != 0 ? undo_id : 0,
+                 .flags = settings.flags,
+                 .permissions = settings.permissions},
+                [=, weak_state = get_state(request).weak_from_this()](const Status& status) {
+                  if (const auto live_state = weak_state.lock();
+                      live_state && !status && status.error().code == ESPIPE)
+                    live_state->refused_updates.record_refusal(thread, path, settings.flags);
+                  finish(status);
+                });
   };
   // Only a descriptor for writing creates a file, as `flock` expects of O_RDONLY | O_CREAT. The kernel
   // enforces the caller's access mode.

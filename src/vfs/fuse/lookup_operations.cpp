@@ -62,8 +62,11 @@ void look_up_entry(fuse_req_t request, const InodePointer& parent, const char* n
   const auto record_and_reply = [reply, path, weak_state = state.weak_from_this(),
                                  thread = fuse_req_ctx(request)->pid,
                                  start = Clock::now()](const Result<PathStatus>& status) {
-    if (const auto live_state = weak_state.lock()) live_state->walk_timer.add_lookup(thread, path, start);
-    reply(status);
+    const auto live_state = weak_state.lock();
+    if (live_state) live_state->walk_timer.add_lookup(thread, path, start);
+    const bool is_link =
+        live_state && status && !is_directory(*status) && live_state->sources.is_new_link(thread, path);
+    reply(is_link ? PathStatus{{{FileType::kLink, false}}} : status);
   };
   state.file_system.look_up_path(get_lookup_path(path), check_parent(state, parent, record_and_reply));
 }
@@ -73,7 +76,17 @@ void forget_inode(fuse_req_t request, fuse_ino_t id, uint64_t lookup_count) {
   fuse_reply_none(request);
 }
 
+// See ThreadSources::record_link.
+bool is_group_link(const Inode& inode) {
+  return inode.status.attributes.type == FileType::kLink && has_selector(inode.path);
+}
+
 void read_link(fuse_req_t request, const InodePointer& inode) {
+  // Each node follows its own link. After ESTALE, the kernel looks the path up again.
+  if (is_group_link(*inode)) {
+    get_state(request).sources.forget_link(fuse_req_ctx(request)->pid);
+    return reply_status(request, make_error(ESTALE, ""));
+  }
   const std::optional<FileVersion>& version = inode->status.version;
   if (!version || version->link_target.empty()) return reply_status(request, make_error(EACCES, ""));
   fuse_reply_readlink(request, escape_link_target(version->link_target).c_str());
@@ -112,6 +125,7 @@ void get_attributes(fuse_req_t request, const InodePointer& inode, fuse_file_inf
   const bool is_open = inode->open_count > 0;
   if (is_open && !is_directory(inode->status))
     return stat_open_file(request, inode, /*is_seek=*/info != nullptr);
+  if (is_group_link(*inode)) return reply_attributes(request, *inode);
   // An open directory outlasts its removal. If its lookup asks the nodes, a stat of its path fails there.
   const bool outlasts_removal = is_open && !RemoteNamespace::predict_attributes(inode->path);
   const Callback<void> reply =

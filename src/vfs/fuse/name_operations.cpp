@@ -12,6 +12,7 @@ namespace {
 // `on_changed` answers the request.
 void change_name(fuse_req_t request, const Inode& parent, const std::string& path, NameChange change,
                  const std::function<void()>& on_changed) {
+  get_state(request).sources.forget_link(fuse_req_ctx(request)->pid);
   change.expected_directory_number = find_inode_number(parent);
   const Callback<void> reply = make_callback<void>(request, OnInterrupt::kContinue, on_changed);
   get_state(request).file_system.change_name(path, change, fuse_req_ctx(request)->pid,
@@ -66,6 +67,8 @@ void make_link(fuse_req_t request, const InodePointer& parent, const char* name,
   const std::string path = parent->get_child_path(name);
   change_name(request, *parent, path,
               {.action = NameAction::kMakeLink, .link_target = unescape_link_target(target)}, [=] {
+                if (has_selector(path))
+                  get_state(request).sources.record_link(fuse_req_ctx(request)->pid, path);
                 reply_entry(request, parent, path, {{{FileType::kLink, false}}});
               });
 }
@@ -81,9 +84,11 @@ void remove_directory(fuse_req_t request, const InodePointer& parent, const char
 
 void unlink_file(fuse_req_t request, const InodePointer& parent, const char* name) {
   const std::string path = parent->get_child_path(name);
-  if (allow_removal(request, path))
-    change_name(request, *parent, path, {.action = NameAction::kUnlink},
-                [request] { fuse_reply_err(request, 0); });
+  if (!allow_removal(request, path)) return;
+  const uint64_t undo_id =
+      has_selector(path) ? get_state(request).sources.record_unlink(fuse_req_ctx(request)->pid, path) : 0;
+  change_name(request, *parent, path, {.action = NameAction::kUnlink, .undo_id = undo_id},
+              [request] { fuse_reply_err(request, 0); });
 }
 
 void rename_entry(fuse_req_t request, const InodePointer& parent, const char* name, fuse_ino_t new_parent_id,

@@ -2,6 +2,8 @@
 
 #include <csignal>
 
+#include "base/common/random_number.h"
+
 namespace tgfs::fuse {
 namespace {
 
@@ -43,10 +45,38 @@ bool ThreadSources::is_file_retry(pid_t thread, std::string_view path) const {
   return found != sources_.end() && found->second.retried_path == path;
 }
 
+uint64_t ThreadSources::record_unlink(pid_t thread, std::string_view path) {
+  if (thread == 0) return 0;
+  Sources& sources = get_sources(thread);
+  sources.unlinked_hash = hash_text(path);
+  return sources.undo_id = generate_random_number();
+}
+
+uint64_t ThreadSources::take_undo_id(pid_t thread, std::string_view path) {
+  const auto found = sources_.find(thread);
+  if (found == sources_.end()) return 0;
+  const uint64_t undo_id = std::exchange(found->second.undo_id, 0);
+  return found->second.unlinked_hash == hash_text(path) ? undo_id : 0;
+}
+
+void ThreadSources::record_link(pid_t thread, std::string_view path) {
+  if (thread != 0) get_sources(thread).link_path = path;
+}
+
+void ThreadSources::forget_link(pid_t thread) {
+  if (const auto found = sources_.find(thread); found != sources_.end()) found->second.link_path.clear();
+}
+
+bool ThreadSources::is_new_link(pid_t thread, std::string_view path) const {
+  const auto found = sources_.find(thread);
+  return found != sources_.end() && found->second.link_path == path;
+}
+
 Status ThreadSources::check_removal(pid_t thread, std::string_view path) const {
   const auto found = sources_.find(thread);
   if (found == sources_.end()) return {};
-  const auto& [group_hashes, file_hash, retried_path] = found->second;
+  const auto& group_hashes = found->second.group_hashes;
+  const size_t file_hash = found->second.file_hash;
   if (group_hashes.contains(hash_text(path)) || group_hashes.size() == kMaxGroupCount)
     return make_error(EPERM,
                       "the thread has read the group, and its merged result is no copy of the members");

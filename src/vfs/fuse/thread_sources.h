@@ -29,6 +29,16 @@ class ThreadSources {
   void record_file_retry(pid_t thread, std::string_view path) { get_sources(thread).retried_path = path; }
   void forget_file_retry(pid_t thread);
   bool is_file_retry(pid_t thread, std::string_view path) const;
+  // `path` is a group that the thread unlinks. Returns the NameChange::undo_id for that.
+  uint64_t record_unlink(pid_t thread, std::string_view path);
+  // Called for each open for writing. Returns that ID if `path` is that of the thread's latest unlink, or
+  // else 0.
+  uint64_t take_undo_id(pid_t thread, std::string_view path);
+  // A group shows a symbolic link as its target. But `cp -a` and `tar` next set the time of the link that
+  // they have made, so it stays a link for their thread, until that follows it or changes another name.
+  void record_link(pid_t thread, std::string_view path);
+  void forget_link(pid_t thread);
+  bool is_new_link(pid_t thread, std::string_view path) const;
   // `path` is a group that `thread` unlinks, renames or replaces by a rename.
   Status check_removal(pid_t thread, std::string_view path) const;
 
@@ -37,6 +47,9 @@ class ThreadSources {
     absl::flat_hash_set<size_t> group_hashes;
     size_t file_hash = 0;  // Of the latest lookup's path below `files/`, until an open or a removal.
     std::string retried_path;
+    std::string link_path;
+    size_t unlinked_hash = 0;
+    uint64_t undo_id = 0;
   };
 
   Sources& get_sources(pid_t thread);

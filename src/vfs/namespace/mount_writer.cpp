@@ -1,11 +1,10 @@
 #include "vfs/namespace/mount_writer.h"
 
-#include <unistd.h>
-
 #include <ctime>
 #include <system_error>
 
 #include "base/common/event_log.h"
+#include "base/common/random_number.h"
 
 namespace tgfs {
 namespace {
@@ -20,9 +19,8 @@ Error make_abandoned_error() {
 
 // Returns a time within the next months, in seconds, which every file system can store.
 uint64_t generate_creation_token() {
-  uint32_t random_number = 0;
-  if (getentropy(&random_number, sizeof random_number) != 0) return 0;
-  return std::time(nullptr) + (1 << 16) + random_number % (1 << 24);
+  const uint64_t random_number = generate_random_number();
+  return random_number == 0 ? 0 : std::time(nullptr) + (1 << 16) + random_number % (1 << 24);
 }
 
 }  // namespace
@@ -42,10 +40,19 @@ void MountWriter::open_files(const OpenSettings& settings, const Callback<void>&
     return discard_writes({EHOSTUNREACH, "O_TRUNC of a partial group needs an explicit quorum; " + cause},
                           on_done);
   }
+  undo_id_ = settings.undo_id;
+  const bool is_append_only = (open_flags_ & O_APPEND) != 0 && !is_replacing_;
+  const bool needs_election = is_append_only && traits_.is_group && !traits_.is_uploaded;
   const WriteRequest open_request{.mode = WriteMode::kOpen,
                                   .creation_permissions = settings.permissions,
                                   .should_truncate = is_replacing_,
-                                  .is_append_only = (open_flags_ & O_APPEND) != 0 && !is_replacing_};
+                                  .is_append_only = is_append_only,
+                                  .group_change_id = needs_election ? generate_random_number() : 0};
+  if (needs_election) {
+    return send_change(open_request, [this, on_done](const Status& status) {
+      status&& partial_status_ ? end_election(on_done) : on_done(status);
+    });
+  }
   const Callback<void> open = [this, open_request, on_done](const Status& status) {
     if (!status) return on_done(status);
     (open_flags_ & O_EXCL) != 0 ? create_exclusively(open_request, on_done)
@@ -70,6 +77,17 @@ void MountWriter::create_exclusively(const WriteRequest& open_request, const Cal
   });
 }
 
+// After a partial open a winner may be missing, so every member appends.
+void MountWriter::end_election(const Callback<void>& on_done) {
+  GroupService& service = group_.get_service();
+  service.set_write_wait(group_.get_handle(), service.get_timeout(group_.get_handle()) / 2);
+  send_request({.mode = WriteMode::kEndElection}, [this, on_done](const Result<Report>& report) {
+    // The members are taken to share no file unless one is known to.
+    has_elected_appender_ = report && report->member_error && report->member_error->code == EALREADY;
+    on_done({});
+  });
+}
+
 void MountWriter::write_data(uint64_t offset, std::string_view data, int flags, bool may_continue,
                              Callback<void> on_done) {
   const auto memory = reserve_memory(group_.get_service().get_budget(), data.size());
@@ -88,7 +106,7 @@ void MountWriter::write_data(uint64_t offset, std::string_view data, int flags, 
       return discard_writes({EMEDIUMTYPE,
                              "the data is a merged result, which is no member's content; to store it "
                              "on every member, use `tgfs write`"},
-                            on_end);
+                            on_end, {.undo_id = size_ == 0 ? undo_id_ : 0});
     }
     const Callback<void> send = [=, this](const Status& status) {
       status ? send_data(offset, copy, flags, may_continue, on_end) : on_end(status);
@@ -329,8 +347,13 @@ void MountWriter::send_commit(const Callback<void>& on_done) {
 }
 
 void MountWriter::install_writes(bool is_deferred, const Callback<void>& on_done) {
+  const uint64_t change_id = traits_.is_group && is_replacing_ ? generate_random_number() : 0;
   is_replacing_ = has_staged_append_ = can_undo_append_ = may_continue_ = false;
-  send_change({.mode = WriteMode::kCommit, .is_deferred = is_deferred}, on_done);
+  send_change({.mode = WriteMode::kCommit,
+               .is_deferred = is_deferred,
+               .group_change_id = change_id,
+               .turn_timeout = group_.get_service().get_timeout(group_.get_handle()) / 2 + staging_duration_},
+              on_done);
   staging_duration_ = {};
 }
 
@@ -342,7 +365,7 @@ void MountWriter::send_change(WriteRequest request, const Callback<void>& on_don
   const bool is_check = mode == WriteMode::kPrepareCommit;
   const bool is_invisible = is_open || (is_group && (is_replacing_ || is_check || request.may_stage));
   // The `ok` of such a request does not mean that a member has the call's change.
-  const bool should_discard = is_group && (is_invisible || rest == Rest::kPossible);
+  const bool should_discard = is_group && (is_invisible || rest == Rest::kPossible || has_elected_appender_);
   // A commit reads and writes the staged bytes again, on the same storage.
   const bool may_commit = is_check || mode == WriteMode::kCommit || (has_data(mode) && !request.may_stage);
   const Duration extension = may_commit ? 2 * staging_duration_ : Duration();
@@ -384,10 +407,12 @@ void MountWriter::send_change(WriteRequest request, const Callback<void>& on_don
 }
 
 void MountWriter::send_request(WriteRequest request, Callback<Report> on_done) {
-  // These two are independent of the other requests.
-  if (request.mode != WriteMode::kSync && request.mode != WriteMode::kSetPermissions)
+  // These are independent of the other requests.
+  if (request.mode != WriteMode::kSync && request.mode != WriteMode::kSetPermissions &&
+      request.mode != WriteMode::kEndElection)
     request.sequence_number = ++sequence_number_;
   request.needs_earlier_requests = true;
+  request.has_elected_appender = has_elected_appender_;
   request.is_unused = !may_be_copy_;
   request.may_have_reader =
       size_ > 0 && group_.get_unfinished_reads().has_unfinished_read(traits_.name_hash, start_read_count_);
@@ -425,7 +450,8 @@ void MountWriter::discard_writes(const Error& error, const Callback<void>& on_do
   send_request({.mode = WriteMode::kDiscard,
                 .is_continuation = discard.has_sent_part || may_continue_ || traits_.is_uploaded,
                 .may_stage = is_invisible,
-                .should_undo_append = discard.should_undo_append},
+                .should_undo_append = discard.should_undo_append,
+                .undo_id = discard.undo_id},
                [this, on_done](const Result<Report>& report) {
                  if (report) store_report(*report);
                  on_done(status_);

@@ -67,6 +67,7 @@ class MountWriter {
     bool has_sent_part = false;                // Of the failed call.
     bool is_invisible = false;                 // That part was only staged.
     bool should_undo_append = false;           // See WriteRequest.
+    uint64_t undo_id = 0;                      // See WriteRequest.
     Duration call_duration = Duration::max();  // The part of the timeout that the call has used.
   };
   using Call = std::function<void(const Callback<void>&)>;
@@ -77,11 +78,12 @@ class MountWriter {
                     self.is_replacing_, self.has_staged_append_, self.is_used_, self.is_abandoned_,
                     self.may_continue_, self.may_repeat_file_, self.size_, self.confirmed_append_size_,
                     self.may_be_copy_, self.can_undo_append_, self.is_commit_deferred_, self.append_end_,
-                    self.staging_duration_);
+                    self.staging_duration_, self.has_elected_appender_, self.undo_id_);
   }
   void enqueue_call(Call call, Callback<void> on_done);
   void run_next_call();
   void create_exclusively(const WriteRequest& open_request, const Callback<void>& on_done);
+  void end_election(const Callback<void>& on_done);
   bool has_lost_member() const;
   void check_members(const Callback<void>& on_done);
   void send_data(uint64_t offset, const Bytes& data, int flags, bool may_continue,
@@ -123,6 +125,8 @@ class MountWriter {
   bool is_commit_deferred_ = false;  // From a close that directly follows the open until the next call.
   bool may_be_copy_ = false;         // After a write, ftruncate or fstat.
   bool is_committing_ = false;
+  bool has_elected_appender_ = false;   // Some members are one file, to which one of them appends.
+  uint64_t undo_id_ = 0;                // See OpenSettings.
   uint64_t size_ = 0;                   // If has_size.
   uint64_t confirmed_append_size_ = 0;  // See WriteRequest.
   std::optional<uint64_t> append_end_;  // The kernel's file position after the latest append.

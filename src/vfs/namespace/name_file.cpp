@@ -15,7 +15,8 @@ using Phase = NameCommand::Phase;
 // 1. Has any member something to do? Otherwise the call fails as it does on one node.
 // 2. Only on the mount, and if some members have not: is that the only cause?
 // 3. The change, or else its cancellation, whose report has no `ok` member.
-// 4. Has any member made it? Otherwise another caller was first, and the call fails as on one node.
+// 4. Has any member made it? Otherwise another caller was first, and the call fails as on one node. This also
+//    removes the lock files that outlast the change.
 class NameFile final : public OpenFile {
  public:
   NameFile(ScopedGroup group, MemberFileTraits traits)
@@ -88,8 +89,11 @@ class NameFile final : public OpenFile {
 
   void send_last_command(Phase phase, bool accepts_no_work) {
     send_command(phase, accepts_no_work, [this, phase](const Report& report) {
+      const bool is_creation =
+          change_.action == NameAction::kMakeDirectory || change_.action == NameAction::kMakeLink;
       const bool needs_audit = phase == Phase::kApply && report.is_complete() && traits_.is_group &&
-                               !change_.may_be_needless && change_.action != NameAction::kSetPermissions;
+                               !(change_.may_be_needless && is_creation) &&
+                               change_.action != NameAction::kSetPermissions;
       needs_audit ? audit_change(report) : finish_change(report, phase == Phase::kApply);
     });
   }
@@ -97,7 +101,7 @@ class NameFile final : public OpenFile {
   // The change has succeeded unless every member says that it had nothing to do.
   void audit_change(const Report& report) {
     write_command(Phase::kAudit, false, [this, report](const Result<Report>& audit) {
-      if (!audit || !audit->is_complete()) return finish_change(report, true);
+      if (change_.may_be_needless || !audit || !audit->is_complete()) return finish_change(report, true);
       send_last_command(Phase::kCancel, false);
     });
   }

@@ -20,6 +20,7 @@ using ClientId = uint64_t;
 struct OpenSettings {
   int flags = 0;
   uint32_t permissions = kDefaultPermissions;  // Of a new file.
+  uint64_t undo_id = 0;  // Of the unlink by which the caller has just removed the files. See NameChange.
 };
 
 // Dropping the last reference releases the file's group. A pending operation holds a reference.

@@ -36,7 +36,7 @@ void apply_change(OpenFile& file, const client_protocol::ChangeRequest& request,
       return file.finish(finish);
     case ChangeKind::kApplyOpenFlags:
       if (writer != nullptr) break;
-      return file.apply_open_flags({request.flags, request.permissions}, finish);
+      return file.apply_open_flags({request.flags, request.permissions, /*undo_id=*/request.size}, finish);
     case ChangeKind::kSync:
       return file.sync(finish);
     case ChangeKind::kTruncate:

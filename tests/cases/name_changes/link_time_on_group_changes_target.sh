@@ -3,7 +3,6 @@
 # applies that to the link's target, although it refuses other changes through a group's link. The copy exits with 0,
 # and the target has the link's time, which misleads `make` and `cp -u`. With trigger=0 the path names one node.
 # user: root
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 mkdir -p hosts/sim{0,1} release
@@ -14,4 +13,4 @@ start_mounted_session --simulate 2 --export 'data=hosts/{node}:rw'
 nodes=sim0
 if ((trigger)); then nodes=@all; fi
 run_command cp -a release/libsolver.so "mnt/nodes/$nodes/files/data/"
-check_known_issue expect_equal "year of libsolver.so.1 after exit status $exit_status" 2020 "$(date -u -r hosts/sim0/libsolver.so.1 +%Y)"
+expect_equal "year of libsolver.so.1 after exit status $exit_status" 2020 "$(date -u -r hosts/sim0/libsolver.so.1 +%Y)"

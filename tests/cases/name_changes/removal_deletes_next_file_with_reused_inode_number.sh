@@ -4,7 +4,6 @@
 # only one node removes.
 # user: root
 # packages: bindfs
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 mkdir -p storage hosts/sim{0..7}
@@ -23,4 +22,4 @@ for round in {1..40}; do
   tgfs rm -w "$( ((trigger)) && echo all || echo sim0)" data/result
 done
 wait_until test -s storage/result
-check_known_issue expect_equal 'files that 40 removals deleted' 40 $(($(< storage/result) - 1))
+expect_equal 'files that 40 removals deleted' 40 $(($(< storage/result) - 1))

@@ -4,7 +4,6 @@
 # log over the rotated one. With trigger=0 the mounts cache nothing.
 # user: root
 # packages: bindfs
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 mkdir -p storage hosts/sim{0..7}
@@ -27,4 +26,4 @@ for round in {1..40}; do
 done
 touch is_done
 wait $job_pid
-check_known_issue expect_equal 'lines in all logs' "$(< line_count)" "$(cat storage/log* | wc -l)"
+expect_equal 'lines in all logs' "$(< line_count)" "$(cat storage/log* | wc -l)"

@@ -2,7 +2,6 @@
 # Two nodes share a directory. An append to the group must reach their one file once. With trigger=0 each node has its
 # own directory.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mkdir -p hosts/sim{0,1}
@@ -11,4 +10,4 @@ directory='hosts/{node}'
 if ((trigger)); then directory=hosts/sim0; fi
 start_mounted_session --simulate 2 --export "data=$directory:rw"
 echo line >> mnt/nodes/@all/files/data/log
-check_known_issue expect_equal 'appended lines' 1 "$(grep -c line hosts/sim0/log)"
+expect_equal 'appended lines' 1 "$(grep -c line hosts/sim0/log)"

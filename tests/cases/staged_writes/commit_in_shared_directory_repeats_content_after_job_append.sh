@@ -4,7 +4,6 @@
 # the job's, and appends them again. With trigger=0 the job appends only before the commit.
 # user: root
 # packages: bindfs
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 mkdir -p storage hosts/sim{0..3}
@@ -39,4 +38,4 @@ for _ in range(15):
 print(corrupt_count)
 END
 expect_status 0
-check_known_issue expect_equal 'successful commits of 15 that left a corrupt file' 0 "$output"
+expect_equal 'successful commits of 15 that left a corrupt file' 0 "$output"

@@ -429,6 +429,9 @@ class InterleavedRun:
                 is_equal = actual == expected
                 assert is_equal, f"{directory}/{name}: expected {len(expected)} bytes, got {len(actual)}"
 
+    def count_shared_bytes(self, tree_index):
+        return sum(path.stat().st_size for path in (self.roots[tree_index] / "shared").iterdir())
+
     def list_replacements(self, file):
         number = get_inode_number(file)
         return [writer.replacements[number] for writer in self.writers if number in writer.replacements]
@@ -507,7 +510,10 @@ class InterleavedRun:
             writer.replacements = {}
             return
         if error_code and "0 of 3 members ok" in (self.cluster.mount / "results/last").read_text():
-            return
+            # No member knows whether the one that appends to a shared file has done so.
+            is_unknown = is_append and "unknown" in (self.cluster.mount / "results/last").read_text()
+            if not is_unknown or self.count_shared_bytes(0) == self.count_shared_bytes(1):
+                return
         offset = None if is_append else writer.position
         writer.position += len(data)
         self.write_index += 1
@@ -517,9 +523,11 @@ class InterleavedRun:
             replacement.content = apply_write(replacement.content, data, offset)
             replacement.write_index, replacement.is_superseded = self.write_index, False
         if not writer.replacements:
-            for node, file in writer.files:
-                if node not in writer.lost_nodes:
-                    self.apply_change(file, data, offset)
+            files = {
+                get_inode_number(file): file for node, file in writer.files if node not in writer.lost_nodes
+            }
+            for file in files.values():
+                self.apply_change(file, data, offset)
         elif not writer.is_group:
             self.commit_replacements(writer)
 

@@ -1,0 +1,13 @@
+# Install of group empties destination
+
+**Found by** a tester (a model), before a2555a5f.
+
+**Symptom.** `install GROUP/new GROUP/old` failed, and left every member empty.
+
+**Cause.** The program unlinks its destination first, with the requests of `rm`, and the mount then refuses the merged
+result.
+
+**Fix.** A node keeps a copy of each small file that a group's `unlink` removes, and restores it at that refusal. A
+descriptor would take any size, but would delay the release of space, and on NFS fail the next `rmdir`.
+
+**Test.** `tests/cases/name_changes/install_of_group_empties_destination.sh`.
