@@ -14,7 +14,7 @@ foreach(target blocking_target reloading_target transfer_target stack_target sta
                                              LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
 endforeach()
 
-set(unit_test_properties PROCESSORS 4)  # The targets spin.
+set(unit_test_properties PROCESSORS 2)  # The targets spin.
 tgfs_add_unit_test(process tgfs_process)
 add_dependencies(process_test blocking_target reloading_target transfer_target stack_target stack_target_library)
 target_compile_definitions(process_test PRIVATE TARGET_PROGRAM="$<TARGET_FILE:stack_target>"

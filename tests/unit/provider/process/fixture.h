@@ -117,8 +117,9 @@ class ProviderTest : public testing::Test {
   }
 
   // Returns `ok`, or `ERRNO: message`.
-  std::string write_path(std::string_view path, std::string command) {
-    const Status status = open_path(path).value()->write({std::move(command)}, Blocking::kAllowed);
+  std::string write_path(std::string_view path, const std::string& command) {
+    const Status status =
+        open_path(path).and_then([&](auto entry) { return entry->write({command}, Blocking::kAllowed); });
     return status ? "ok" : format_error(status.error());
   }
 

@@ -16,6 +16,14 @@ using namespace std::chrono_literals;
 
 auto count_threads() { return std::distance(std::filesystem::directory_iterator("/proc/self/task"), {}); }
 
+// ThreadSanitizer starts a thread of its own with the program's first one.
+auto count_initial_threads() {
+  pid_t thread_id = 0;
+  std::thread([&] { thread_id = gettid(); }).join();
+  while (std::filesystem::exists(fmt::format("/proc/self/task/{}", thread_id))) std::this_thread::yield();
+  return count_threads();
+}
+
 TEST(EventLoop, CallbackCanDestroyItsWatchAndKeepItsCaptures) {
   const auto loop = create_event_loop();
   const FileDescriptor event(eventfd(1, 0));
@@ -58,8 +66,7 @@ TEST(EventLoop, TimerUsesOnlyItsLastExpiry) {
 
 TEST(WorkerPool, StalledJobsDoNotBlockOthersAndIdleThreadsEnd) {
   constexpr int kStalledJobCount = 100;
-  std::thread([] {}).join();  // ThreadSanitizer starts a thread of its own with the first one.
-  const auto initial_thread_count = count_threads();
+  const auto initial_thread_count = count_initial_threads();
   const auto loop = create_event_loop();
   WorkerPool pool(*loop, {.idle_timeout = 10ms});
   std::latch release(1);
@@ -77,7 +84,7 @@ TEST(WorkerPool, StalledJobsDoNotBlockOthersAndIdleThreadsEnd) {
 }
 
 TEST(WorkerPool, BurstSharesFewThreads) {
-  const auto initial_thread_count = count_threads();
+  const auto initial_thread_count = count_initial_threads();
   const auto loop = create_event_loop();
   WorkerPool pool(*loop, {.burst_thread_count = 3, .stall_interval = 1h, .idle_timeout = 1h});
   int done_count = 0;

@@ -285,6 +285,8 @@ TEST_F(TlsEnvironmentTest, AcceptThreadsPassEveryLinkToTheEventLoop) {
 }
 
 TEST_F(TlsEnvironmentTest, AcceptsAgainAfterDescriptorExhaustion) {
+  // UndefinedBehaviorSanitizer needs a pipe for its first check of each dynamic type.
+  establish_link(client_);
   client_.send_to(server_.get_address(), "a");
   rlimit original_limit{};
   getrlimit(RLIMIT_NOFILE, &original_limit);
