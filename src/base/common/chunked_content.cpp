@@ -4,6 +4,12 @@
 
 namespace tgfs {
 
+Bytes LazyText::render_range(uint64_t offset, uint64_t size) const {
+  const std::shared_ptr<char[]> buffer(new char[size]);  // NOLINT(modernize-avoid-c-arrays)
+  copy_range(offset, {buffer.get(), size});
+  return {{buffer.get(), size}, buffer};
+}
+
 struct ChunkedContent::Data {
   std::shared_ptr<const void> owner;
   ContentParts parts;
@@ -29,17 +35,38 @@ ChunkedContent ChunkedContent::get_range(uint64_t offset, uint64_t size) const {
   return range;
 }
 
+template <typename Visitor>
+void ChunkedContent::visit_parts(Visitor visit) const {
+  for (uint64_t offset = offset_, end = offset_ + size_; offset < end;) {
+    const auto part_end = std::ranges::upper_bound(data_->offsets, offset);
+    const uint64_t size = std::min(end, *part_end) - offset;
+    visit(data_->parts[part_end - data_->offsets.begin() - 1], offset - *(part_end - 1), size);
+    offset += size;
+  }
+}
+
 Chunks ChunkedContent::render_chunks() const {
   Chunks chunks;
-  for (uint64_t offset = offset_, end = offset_ + size_; offset < end; offset += chunks.back().view.size()) {
-    const auto part_end = std::ranges::upper_bound(data_->offsets, offset);
-    const Part& part = data_->parts[part_end - data_->offsets.begin() - 1];
-    const uint64_t start = offset - *(part_end - 1);
-    const uint64_t size = std::min(end, *part_end) - offset;
+  visit_parts([&](const Part& part, uint64_t start, uint64_t size) {
     chunks.push_back(part.text ? part.text->render_range(start, size)
                                : Bytes{part.bytes.view.substr(start, size), data_});
-  }
+  });
   return chunks;
+}
+
+void ChunkedContent::copy_bytes(char* output) const {
+  visit_parts([&](const Part& part, uint64_t start, uint64_t size) {
+    if (part.text) {
+      part.text->copy_range(start, {output, size});
+    } else {
+      part.bytes.view.copy(output, size, start);
+    }
+    output += size;
+  });
+}
+
+bool ChunkedContent::has_key(const Key& key) const {
+  return offset_ == key.offset && size_ == key.size && key.data.lock() == data_;
 }
 
 ContentParts make_parts(Chunks chunks) {

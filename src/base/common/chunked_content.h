@@ -2,6 +2,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "base/common/bytes.h"
@@ -15,7 +16,9 @@ class LazyText {
 
   virtual uint64_t size() const = 0;
   // The range is not empty, and lies within the text.
-  virtual Bytes render_range(uint64_t offset, uint64_t size) const = 0;
+  virtual void copy_range(uint64_t offset, std::span<char> output) const = 0;
+  // The same, into new memory.
+  Bytes render_range(uint64_t offset, uint64_t size) const;
   // Returns this text's share of the memory that it keeps.
   virtual uint64_t count_storage_bytes() const = 0;
 };
@@ -28,6 +31,13 @@ class ChunkedContent {
     std::shared_ptr<const LazyText> text;  // If set, replaces `bytes`.
   };
 
+  // Identifies a range of a content without keeping that.
+  struct Key {
+    std::weak_ptr<const void> data;
+    uint64_t offset = 0;
+    uint64_t size = 0;
+  };
+
   ChunkedContent() = default;
   // `owner` is kept as long as the content, a range of it, or one of its rendered chunks.
   explicit ChunkedContent(std::vector<Part> parts, std::shared_ptr<const void> owner = nullptr);
@@ -38,8 +48,17 @@ class ChunkedContent {
   ChunkedContent get_range(uint64_t offset, uint64_t size = UINT64_MAX) const;
   // Returns non-empty chunks. Only lazy parts take new memory.
   Chunks render_chunks() const;
+  // Writes exactly `size()` bytes.
+  void copy_bytes(char* output) const;
+
+  Key get_key() const { return {data_, offset_, size_}; }
+  bool has_key(const Key& key) const;
 
  private:
+  // Calls visit(part, start, size) for each non-empty range of a part.
+  template <typename Visitor>
+  void visit_parts(Visitor visit) const;
+
   struct Data;
   std::shared_ptr<const Data> data_;
   uint64_t offset_ = 0;

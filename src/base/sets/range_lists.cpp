@@ -154,29 +154,40 @@ class RangeList final : public LazyText {
     return token_count_ * sizeof(Token) + first_text_.size() + ends_.size() * 2 * sizeof(uint32_t);
   }
 
-  Bytes render_range(uint64_t offset, uint64_t size) const override {
-    // For the cut parts of the first and last tokens, and for a store beyond the last.
+  void copy_range(uint64_t offset, std::span<char> destination) const override {
+    // Holds a token, and what `write_tokens` stores beyond it.
     constexpr size_t kPaddingBytes = 32;
-    const std::shared_ptr<char[]> buffer(new char[size + kPaddingBytes]);  // NOLINT(modernize-avoid-c-arrays)
-    char* output = buffer.get();
+    char* output = destination.data();
+    char* const end = output + destination.size();
     ++offset;  // The first token's separator is no part of the text.
     size_t block = std::ranges::upper_bound(ends_, offset) - ends_.begin();
-    const char* begin = output;
     size_t first_token = 0;
+    size_t skipped_size = 0;  // Of the first token.
     if (block == 0) {
-      output += first_text_.copy(output, size, offset);
+      output += first_text_.copy(output, destination.size(), offset);
       ++block;
     } else {
       first_token = (offset - ends_[block - 1]) / get_token_size(block);
-      begin += (offset - ends_[block - 1]) % get_token_size(block);
+      skipped_size = (offset - ends_[block - 1]) % get_token_size(block);
     }
-    for (; output < begin + size; ++block) {
-      const auto tokens = get_tokens(block).subspan(std::exchange(first_token, 0));
-      const size_t needed_count = (begin + size - output - 1) / get_token_size(block) + 1;
-      if (!tokens.empty())
-        output = write_tokens(output, block, tokens.first(std::min(tokens.size(), needed_count)));
+    for (; output < end; ++block) {
+      const size_t token_size = get_token_size(block);
+      for (auto tokens = get_tokens(block).subspan(std::exchange(first_token, 0));
+           !tokens.empty() && output < end;) {
+        const auto free_size = static_cast<size_t>(end - output);
+        if (skipped_size == 0 && free_size >= kPaddingBytes + token_size) {
+          const size_t count = std::min(tokens.size(), (free_size - kPaddingBytes) / token_size);
+          output = write_tokens(output, block, tokens.first(count));
+          tokens = tokens.subspan(count);
+          continue;
+        }
+        std::array<char, kPaddingBytes> text{};
+        write_tokens(text.data(), block, tokens.first(1));
+        output +=
+            std::string_view(text.data(), token_size).copy(output, free_size, std::exchange(skipped_size, 0));
+        tokens = tokens.subspan(1);
+      }
     }
-    return {{begin, size}, buffer};
   }
 
  private:

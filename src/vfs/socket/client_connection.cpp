@@ -423,9 +423,8 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::Re
     group->get_service().set_read_delay(group->get_handle(), request.time_since_open);
   const auto respond = [this, call, file, request](const ChunkedContent& content) {
     const protocol::ReadRequest::Reply reply{file->is_complete(), file->get_read_failure()};
-    const std::optional<size_t> slot = request.accepts_shared_payload && !is_remote_
-                                           ? arena_.store_content(content, request.offset == 0)
-                                           : std::nullopt;
+    const std::optional<size_t> slot =
+        request.accepts_shared_payload && !is_remote_ ? arena_.store_content(content) : std::nullopt;
     if (!slot) return send_reply(call, reply, content);
     const protocol::ResponseHeader header{.call = call.id,
                                           .shared_size = static_cast<uint32_t>(content.size()),

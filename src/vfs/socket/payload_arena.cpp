@@ -51,14 +51,11 @@ bool PayloadArena::prepare_slot(size_t index, uint64_t size) {
   return true;
 }
 
-std::optional<size_t> PayloadArena::store_content(const ChunkedContent& content, bool is_prefix) {
+std::optional<size_t> PayloadArena::store_content(const ChunkedContent& content) {
   if (content.size() < kMinSharedBytes || content.size() > kSlotBytes) return std::nullopt;
-  // A result starts with its header, whose owner is the whole result.
-  const std::shared_ptr<const void> result =
-      is_prefix ? content.get_range(0, 1).render_chunks()[0].owner : nullptr;
-  for (size_t index = 0; result && index < slots_.size(); ++index) {
+  for (size_t index = 0; index < slots_.size(); ++index) {
     Slot& slot = slots_.at(index);
-    if (slot.result.lock() != result || slot.size != content.size()) continue;
+    if (!content.has_key(slot.content)) continue;
     ++slot.use_count;
     return index;
   }
@@ -66,12 +63,9 @@ std::optional<size_t> PayloadArena::store_content(const ChunkedContent& content,
   if (index == slots_.size() || !prepare_slot(index, content.size())) return std::nullopt;
   Slot& slot = slots_.at(index);
   slot.use_count = 1;
-  slot.result = result;
-  slot.size = content.size();
+  slot.content = content.get_key();
   run_in_parallel((content.size() + kSliceBytes - 1) / kSliceBytes, [&](size_t slice) {
-    char* destination = slot.data.get() + slice * kSliceBytes;
-    for (const Bytes& chunk : content.get_range(slice * kSliceBytes, kSliceBytes).render_chunks())
-      destination += chunk.view.copy(destination, chunk.view.size());
+    content.get_range(slice * kSliceBytes, kSliceBytes).copy_bytes(slot.data.get() + slice * kSliceBytes);
   });
   return index;
 }

@@ -18,8 +18,8 @@ class PayloadArena {
 
   // Renders `content` into a free slot, on several cores, and returns the slot's index. Returns nothing if
   // the socket is the cheaper way, or if the slots, the budget or this process's limits have no room. The
-  // readers of one result share a slot if each `content` `is_prefix` of it.
-  std::optional<size_t> store_content(const ChunkedContent& content, bool is_prefix);
+  // readers of one range of a result share a slot.
+  std::optional<size_t> store_content(const ChunkedContent& content);
   // Ends one use of the slot.
   void release_slot(size_t index);
   // Returns the memfd for the client at the first call, and later no descriptor.
@@ -30,8 +30,7 @@ class PayloadArena {
     std::shared_ptr<char> data;  // Its mapping, once it has pages.
     SharedReservation memory;
     size_t use_count = 0;
-    std::weak_ptr<const void> result;  // Of which the slot has a prefix.
-    uint64_t size = 0;
+    ChunkedContent::Key content;
   };
 
   bool prepare_slot(size_t index, uint64_t size);
