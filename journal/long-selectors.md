@@ -7,7 +7,7 @@ One class pasted back as a selector is 768 KB for 119,744 scattered ranks. Every
 | option | verdict |
 | --- | --- |
 | Open `@all`, and narrow at the front end | Not built. One trip, but `where` would read ranks that were not selected, a hung one would delay the open, and every later operation would carry a selection for each node. |
-| Ask which names each node has, then send each its part | Chosen. Nodes evaluate an ordinary path, so missing members, quorum and duplicate ranks need no new logic. A node must answer the first trip in half of the timeout. |
+| Ask which names each node has, then send each its part | Chosen. Nodes evaluate an ordinary path, so missing members, quorum and duplicate ranks need no new logic. The nodes that have answered get their part in rounds, so a late one delays no other. |
 
 A long selector of `nodes/` needs neither: the request's targets already apply it.
 

@@ -3,6 +3,7 @@
 #include "protocol/front_end/background_merge.h"
 #include "protocol/front_end/content_fetcher.h"
 #include "protocol/front_end/early_expiry.h"
+#include "protocol/front_end/read_preview.h"
 #include "protocol/front_end/trial_rendering.h"
 
 namespace tgfs {
@@ -49,7 +50,7 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
     if (parameters_.first_read) known_results = parameters_.first_read->take_results();
     add_known_states(known_results);
     exchange_ = coordinator_.start_exchange({.operation_number = number_,
-                                             .body = std::move(parameters_.operation),
+                                             .body = parameters_.operation,
                                              .targets = parameters_.membership->nodes - refused_nodes_,
                                              .arguments = parameters_.membership->selections,
                                              .deadlines = parameters_.deadlines,
@@ -62,9 +63,40 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
     deadline_timer_ = coordinator_.start_timer(parameters_.deadlines.end, [self] { self->finish_read(); });
     if (parameters_.deadlines.skips_stragglers) skip_stuck_members(coordinator_, exchange_, number_);
     if (parameters_.is_abandoned) schedule_abandonment_check();
+    if (parameters_.will_render && !background_merge_ && !parameters_.deadlines.skips_stragglers) {
+      const TimePoint now = coordinator_.get_time();
+      preview_timer_ =
+          coordinator_.start_timer(now + (parameters_.deadlines.node - now) / 2, [this] { start_preview(); });
+    }
   }
 
  private:
+  void start_preview() {
+    const std::optional<ExchangeProgress> progress = coordinator_.find_exchange(exchange_);
+    if (!progress || progress->awaited_nodes.size() > ReadPreview::kMaxNodeCount) return;
+    ReadOperation operation = parameters_.operation;
+    operation.previewed_number = number_;
+    preview_.emplace(coordinator_, resources_,
+                     ReadPreview::Parameters{parameters_.membership, parameters_.filter, std::move(operation),
+                                             progress->awaited_nodes, parameters_.deadlines,
+                                             parameters_.max_bytes, parameters_.format});
+  }
+
+  // Invariant: each member is in one state, so a preview stands only for a node without a reply.
+  void add_previews(Coverage& coverage) {
+    if (!preview_) return;
+    for (PartialResult& result : preview_->take_results()) {
+      if (!on_done_ || coverage.covered.includes(result.covered)) continue;
+      if (!add_state(result.covered, result.state.value())) continue;
+      coverage.covered |= result.covered;
+      coverage.unreachable -= result.covered;
+      for (Failure& failure : coverage.failures) failure.nodes -= result.covered;
+      std::erase_if(coverage.failures,
+                    [](const Failure& failure) { return failure.nodes.empty() && failure.members.empty(); });
+      for (Failure& failure : result.failures) add_failure(coverage.failures, std::move(failure));
+    }
+  }
+
   void schedule_abandonment_check() {
     abandonment_timer_ =
         coordinator_.start_timer(coordinator_.get_time() + kAbandonmentCheckInterval, [this] {
@@ -210,6 +242,8 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
     if (coverage.violation) return fail_read(*coverage.violation);
     if (parameters_.refusal)
       coverage.failures.push_back({Outcome::kTimedOut, *parameters_.refusal, refused_nodes_});
+    add_previews(coverage);
+    if (!on_done_) return;
     coverage_ = std::move(coverage);
     if (trial_ != nullptr) return trial_->cancel_trial();
     allow_omission();
@@ -229,6 +263,8 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
     coordinator_.cancel_timer(abandonment_timer_);
     coordinator_.cancel_timer(deadline_timer_);
     coordinator_.cancel_timer(expiry_timer_);
+    coordinator_.cancel_timer(preview_timer_);
+    if (preview_) preview_->take_results();
     if (trial_ != nullptr) trial_->cancel_trial();
     for (Failure& failure : late_failures_) add_failure(failures, std::move(failure));
     fetcher_.cancel_batches();
@@ -296,6 +332,8 @@ class GroupRead : public std::enable_shared_from_this<GroupRead> {
   Coordinator::TimerId abandonment_timer_;
   Coordinator::TimerId deadline_timer_;
   Coordinator::TimerId expiry_timer_;  // Starts the trial rendering, and after that expires the members.
+  Coordinator::TimerId preview_timer_;
+  std::optional<ReadPreview> preview_;
   bool may_omit_ = false;
   bool has_trial_timer_ = false;     // Stays set once the trial has started.
   TrialRendering* trial_ = nullptr;  // While it is set, a worker thread has `collector_`.

@@ -78,17 +78,40 @@ class NodeRead : public std::enable_shared_from_this<NodeRead> {
   void run_calls(const std::shared_ptr<MemberCalls>& calls,
                  std::function<void(size_t, const Error&)> on_undecided,
                  std::function<void(CallScheduler::Results)> on_done, TimePoint early_map_time = kNever) {
-    resources_.queries.run_batch({.node = context_.node,
-                                  .operation_number = context_.number,
-                                  .deadline = context_.deadline,
-                                  .calls = calls,
-                                  .suspended_reads = MemberCalls::get_suspended_reads(calls),
-                                  .on_undecided = std::move(on_undecided),
-                                  .on_done = std::move(on_done),
-                                  .early_result_time = early_map_time,
-                                  .on_early_results = [this](CallScheduler::Results contents) {
-                                    map_early_contents(std::move(contents));
-                                  }});
+    decltype(QueryingBatch::on_preview) on_preview;
+    if (calls.get() == &calls_ && !filter_->may_block() && !filter_->reads_children()) {
+      on_preview = [this](const OperationContext& preview, CallScheduler::Results contents) {
+        map_preview(preview, std::move(contents));
+      };
+    }
+    resources_.queries.run_batch(
+        {.node = context_.node,
+         .operation_number = context_.number,
+         .deadline = context_.deadline,
+         .calls = calls,
+         .suspended_reads = MemberCalls::get_suspended_reads(calls),
+         .on_undecided = std::move(on_undecided),
+         .on_done = std::move(on_done),
+         .early_result_time = early_map_time,
+         .on_early_results =
+             [this](CallScheduler::Results contents) { map_early_contents(std::move(contents)); },
+         .on_preview = std::move(on_preview)});
+  }
+
+  void map_preview(const OperationContext& context, CallScheduler::Results contents) {
+    const auto preview = std::make_shared<NodeRead>(
+        resources_, context, ReadOperation{.filter = {.name = filter_name_}}, members_, filter_);
+    uint64_t byte_count = 0;
+    for (size_t index = 0; index < contents.size(); ++index) {
+      if (!contents[index]) continue;
+      preview->is_transformed_[index] = is_transformed_[index];
+      byte_count += contents[index]->view.size();
+    }
+    // The read itself may reserve these contents again.
+    if (byte_count > budget_->get_limit_bytes() / 4)
+      return resources_.handler.finish_operation(context, make_error(EFBIG, "the preview is too large"));
+    preview->contents_ = std::move(contents);
+    preview->map_contents();
   }
 
   // A stuck member would otherwise leave a plug-in no time for the others. After a failure, `map_contents`

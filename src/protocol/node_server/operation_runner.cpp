@@ -265,6 +265,10 @@ void OperationRunner::run_operation(const OperationContext& context, PinOperatio
 }
 
 void OperationRunner::run_operation(const OperationContext& context, ReadOperation operation) {
+  if (operation.previewed_number != 0) {
+    if (resources_.queries.preview_batch(operation.previewed_number, context)) return;
+    return resources_.handler.finish_operation(context, make_error(ENOENT, "the read has no preview"));
+  }
   auto members = select_files(operation.files, context.argument);
   if (!members) return resources_.handler.finish_operation(context, forward_error(members));
   operation.filter.may_read_stacks =

@@ -78,6 +78,13 @@ std::vector<SuspendedReads::Read> SuspendedReads::take_reads() {
   return std::exchange(reads_, {});
 }
 
+std::vector<size_t> SuspendedReads::list_indexes() {
+  const std::lock_guard lock(mutex_);
+  std::vector<size_t> indexes;
+  for (const Read& read : reads_) indexes.push_back(read.index);
+  return indexes;
+}
+
 void QueryClient::run_batch(QueryingBatch batch) {
   const TimePoint now = environment_.get_time();
   batch.suspended_reads->set_times(now, batch.deadline - (batch.deadline - now) / 16);
@@ -288,14 +295,36 @@ void QueryClient::set_answer(PendingBatch& pending, const Digest& key, const std
   }
 }
 
-void QueryClient::report_early_results(PendingBatch& pending) {
-  pending.batch.early_result_time = kNever;
+CallScheduler::Results QueryClient::copy_results(const PendingBatch& pending) const {
   auto results = pending.results ? *pending.results : scheduler_.copy_results(*pending.batch.calls);
   for (const auto& [index, member] : pending.members) {
     if (member.content) results[index] = *member.content;
     if (!member.is_finished) results[index] = tl::unexpected(make_answer_timeout_error());
   }
-  pending.batch.on_early_results(std::move(results));
+  return results;
+}
+
+void QueryClient::report_early_results(PendingBatch& pending) {
+  pending.batch.early_result_time = kNever;
+  pending.batch.on_early_results(copy_results(pending));
+}
+
+bool QueryClient::preview_batch(uint64_t operation_number, const OperationContext& preview) {
+  const auto position = std::ranges::find_if(batches_, [&](const BatchPointer& pending) {
+    return pending->batch.operation_number == operation_number && pending->batch.on_preview;
+  });
+  if (position == batches_.end() || operation_number < answer_version_) return false;
+  const BatchPointer pending = *position;
+  CallScheduler::Results results = copy_results(*pending);
+  // Invariant: no content passes for decided while its questions are open. A worker adds such a read before
+  // it returns the content.
+  for (const size_t index : pending->batch.suspended_reads->list_indexes())
+    results[index] = tl::unexpected(make_answer_timeout_error());
+  for (const auto& [index, member] : pending->members) {
+    if (member.failure) results[index] = tl::unexpected(*member.failure);
+  }
+  pending->batch.on_preview(preview, std::move(results));
+  return true;
 }
 
 void QueryClient::finish_batch(PendingBatch& pending) {

@@ -8,6 +8,7 @@
 #include "base/sets/member_table.h"
 #include "protocol/node_server/call_scheduler.h"
 #include "protocol/node_server/debug_file_searches.h"
+#include "protocol/node_server/node_result.h"
 #include "protocol/overlay/answer_sender.h"
 #include "protocol/overlay/operation.h"
 
@@ -34,6 +35,7 @@ class SuspendedReads {
   // See CallBatch::take_steps.
   CallSteps take_steps() { return std::exchange(offered_steps_, {}); }
   std::vector<Read> take_reads();
+  std::vector<size_t> list_indexes();  // Of the reads that `take_reads` would return.
   bool has_used_answers() const { return has_used_answers_; }
 
  private:
@@ -62,6 +64,8 @@ struct QueryingBatch {
   // If the batch is still running at this time, gets its results so far, with an error for each pending one.
   TimePoint early_result_time = kNever;
   std::function<void(CallScheduler::Results)> on_early_results;
+  // Gets the decided results so far, for another operation. See ReadOperation::previewed_number.
+  std::function<void(const OperationContext& preview, CallScheduler::Results)> on_preview;
 };
 
 class QueryClient {
@@ -82,6 +86,8 @@ class QueryClient {
   void run_batch(QueryingBatch batch);
   // Applies `expiry` to the present and future batches of an operation.
   void expire_batches(uint64_t operation_number, const ExpiryOperation& expiry);
+  // Calls the `on_preview` of the operation's running batch. Returns false if it has none.
+  bool preview_batch(uint64_t operation_number, const OperationContext& preview);
   // Appends the contents of `files` without a batch. Returns false unless all are decided at once, so a read
   // whose content is discarded must change no later one.
   bool read_at_once(std::span<const EntryPointer> files, const ByteRange& range, uint64_t operation_number,
@@ -125,6 +131,7 @@ class QueryClient {
   bool poll_searches(PendingBatch& pending);
   static void set_answer(PendingBatch& pending, const Digest& key, const std::optional<Bytes>& answer,
                          const std::optional<Error>& failure);
+  CallScheduler::Results copy_results(const PendingBatch& pending) const;
   void report_early_results(PendingBatch& pending);
   void finish_batch(PendingBatch& pending);
   void raise_answer_version(uint64_t answer_version);

@@ -185,8 +185,10 @@ struct ReadOperation {
   MemberFiles files;
   ByteRange range;
   FilterSpec filter;
+  // Unless it is 0, the node reads nothing. It returns what that running read would return if it ended now.
+  uint64_t previewed_number = 0;
 
-  TGFS_FIELDS(files, range, filter)
+  TGFS_FIELDS(files, range, filter, previewed_number)
 };
 
 // A write of at most this size, as a `ctl` command is, never waits for other writes, and may use a budget's

@@ -2,7 +2,6 @@
 # A stuck member costs only itself, and a short pause of a node server costs nothing. Rank 0 is stuck, so its node holds
 # the other ranks' replies until the deadline. A pause of 0.9 s just then loses them all, although they were read 4 s
 # earlier.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 
@@ -20,4 +19,4 @@ with tgfs.Session() as session, session.open("jobs/job/@all/status", filter="cou
     print("ok:", group.read().members.ok)
 END
 run_command python3 client.py "$(get_daemon_pid sim0)" $((trigger ? 4 : 2))
-check_known_issue expect_output '^ok: 1-7$'
+expect_output '^ok: 1-7$'

@@ -3,7 +3,6 @@
 # other ranks' contents. The front end then has a twentieth of the timeout to fetch them. At 100 Mbit/s, the 8 MB of
 # these ranks need 0.7 s of the 5 s.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 
@@ -24,4 +23,4 @@ with tgfs.Session() as session:
     print("ok:", result.members.ok, *result.errors, sep="\n")
 END
 run_command python3 client.py
-check_known_issue expect_output '^[01]-31$'
+expect_output '^[01]-31$'
