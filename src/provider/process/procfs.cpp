@@ -18,10 +18,13 @@ Result<ProcessStat> parse_process_stat(std::string_view text) {
   // The command may itself contain spaces and parentheses.
   const size_t command_start = text.find('(') + 1;
   const size_t command_end = text.rfind(") ");
-  const auto fields =
-      split_fields(command_end == std::string_view::npos ? "" : text.substr(command_end + 2), ' ');
-  if (fields.size() < 50)
-    return make_error(EIO, "/proc/PID/stat has only {} fields after the command", fields.size());
+  std::string_view remainder = command_end == std::string_view::npos ? "" : text.substr(command_end + 2);
+  std::array<std::string_view, 50> fields;
+  for (size_t index = 0; index < fields.size(); ++index) {
+    if (remainder.empty()) return make_error(EIO, "/proc/PID/stat has only {} fields after the command", index);
+    fields[index] = remainder.substr(0, remainder.find(' '));
+    remainder.remove_prefix(std::min(fields[index].size() + 1, remainder.size()));
+  }
   // Takes the field numbers of proc(5).
   const auto get_number = [&](size_t field_number) { return parse_leading_number(fields[field_number - 3]); };
   return ProcessStat{.command = std::string(text.substr(command_start, command_end - command_start)),

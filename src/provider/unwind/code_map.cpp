@@ -81,6 +81,28 @@ std::shared_ptr<const FrameRules> CodeMap::find_rules(const LoadedFilePointer& f
   return shared_rules;
 }
 
+// The ranks of a node have the same frames, and several threads unwind them at once. A cache for each thread
+// spares them the lock and the reference counts of the shared one, whose cache lines would move between CPUs.
+const CompiledFrame* CodeMap::find_compiled_frame(const LoadedFilePointer& file, uint64_t address) {
+  struct Slot {
+    Digest file_identity;
+    uint64_t address = 0;
+    CompiledFrame frame;
+  };
+  constexpr int kIndexBitCount = 9;
+  constexpr uint64_t kHashMultiplier = 0x9E3779B97F4A7C15;
+  thread_local const auto slots = std::make_unique<std::array<Slot, size_t{1} << kIndexBitCount>>();
+  const Digest& identity = file->code->get_identity();
+  const uint64_t link_address = address - file->load_bias;
+  Slot& slot = (*slots)[((identity.low ^ link_address) * kHashMultiplier) >> (64 - kIndexBitCount)];
+  if (slot.address != link_address || slot.file_identity != identity) {
+    const auto rules = find_rules(file, address);
+    if (!rules->compiled || rules->function_end == link_address + 1) return nullptr;
+    slot = {identity, link_address, {*rules->compiled, rules->function_start}};
+  }
+  return &slot.frame;
+}
+
 std::optional<Instruction> CodeMap::find_call(uint64_t return_address) {
   const auto region = find_region(return_address - 1);
   if (!region) return std::nullopt;

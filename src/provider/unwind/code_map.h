@@ -18,6 +18,12 @@ struct GeneratedFunction {
   std::shared_ptr<const FrameRules> rules;  // May be null. With run-time addresses.
 };
 
+// What the step from a usual frame needs of its FrameRules.
+struct CompiledFrame {
+  CompiledRules rules;
+  std::optional<uint64_t> function_start;
+};
+
 // All addresses are run-time addresses. The answers are cached in the files, for every process.
 class CodeMap {
  public:
@@ -43,6 +49,9 @@ class CodeMap {
   std::shared_ptr<const FrameRules> find_rules(uint64_t address) {
     return find_rules(find_file(address), address);
   }
+  // Returns null if the rules at `address` are not compiled, or `address` is the last of its function. The
+  // result is valid until this thread's next call.
+  const CompiledFrame* find_compiled_frame(const LoadedFilePointer& file, uint64_t address);
   // Returns the call instruction that ends at `return_address`.
   std::optional<Instruction> find_call(uint64_t return_address);
   // Returns the function that `call` enters, beyond any PLT entry, or nothing for a computed call.

@@ -78,15 +78,13 @@ class Unwinder {
   bool add_compiled_frame(Cursor& cursor, LoadedFilePointer& file) {
     // Only a caller's cursor is sure to have no register that the step must clear.
     if (options_.keeps_registers || !cursor.is_return_address) return false;
-    const auto rules = code_map_.find_rules(file, cursor.get_address());
+    const CompiledFrame* frame = code_map_.find_compiled_frame(file, cursor.get_address());
     const uint64_t address = cursor.get_address() - file->load_bias;
     const uint64_t stack_pointer = cursor.get_stack_pointer();
-    if (!rules->compiled || rules->function_end == address + 1 ||
-        !rules->compiled->apply(cursor.registers, memory_))
-      return false;
+    if (frame == nullptr || !frame->rules.apply(cursor.registers, memory_)) return false;
     collector_.add_frame({.file = std::move(file),
                           .address = address,
-                          .function_start = rules->function_start,
+                          .function_start = frame->function_start,
                           .stack_pointer = stack_pointer,
                           .frame_address = cursor.get_stack_pointer()});
     return true;
