@@ -33,28 +33,28 @@ size_t CallPass::add_workers() {
 
 void CallPass::run_worker(const StepSystemCalls& system_calls) {
   std::unique_lock lock(mutex_);
-  const auto advance_calls = [&](size_t count) {
+  const auto advance_calls = [&](CallPredicate is_selected) {
+    const size_t count = std::ranges::count_if(waiting_calls_, is_selected);
     lock.unlock();
-    system_calls.run_and_wait([this, count] { return run_round(count); });
+    system_calls.run_and_wait([&] { return run_round(count, is_selected); });
     lock.lock();
   };
   // This thread must sleep for the processes on its own CPU. It gets that CPU back at once only before it has
   // used much of it, so they go first.
-  const auto is_local = [cpu = system_calls.get_cpu()](const Call& call) {
-    return call.steps.hints.cpu == cpu;
-  };
-  const auto local_end = std::partition(waiting_calls_.begin(), waiting_calls_.end(), is_local);
-  advance_calls(std::distance(waiting_calls_.begin(), local_end));
-  while (!waiting_calls_.empty()) advance_calls(waiting_calls_.size());
+  advance_calls([cpu = system_calls.get_cpu()](const Call& call) { return call.steps.hints.cpu == cpu; });
+  while (!waiting_calls_.empty()) advance_calls([](const Call& /*call*/) { return true; });
   --worker_count_;
 }
 
-NextStep CallPass::run_round(size_t count) {
+NextStep CallPass::run_round(size_t count, CallPredicate is_selected) {
   std::unique_lock lock(mutex_);
   NextStep next_step;
-  for (; count > 0 && !waiting_calls_.empty(); --count) {
+  for (; count > 0; --count) {
+    // Other workers change the list whenever it is unlocked.
+    const auto position = std::ranges::find_if(waiting_calls_, is_selected);
+    if (position == waiting_calls_.end()) break;
     std::list<Call> running;
-    running.splice(running.end(), waiting_calls_, waiting_calls_.begin());
+    running.splice(running.end(), waiting_calls_, position);
     ++running_step_count_;
     lock.unlock();
     Call& call = running.front();

@@ -2,6 +2,8 @@
 // once, and a step that blocks holds up only its own call as soon as another thread joins.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <functional>
 #include <list>
 #include <mutex>
@@ -36,8 +38,11 @@ class CallPass {
   bool has_workers();
 
  private:
-  // Gives the first `count` waiting calls a step each, and returns when one of them needs the next.
-  NextStep run_round(size_t count);
+  using CallPredicate = absl::FunctionRef<bool(const Call&)>;
+
+  // Gives the first `count` waiting calls that satisfy `is_selected` a step each, and returns when one of
+  // them needs the next.
+  NextStep run_round(size_t count, CallPredicate is_selected);
 
   std::mutex mutex_;
   std::list<Call> waiting_calls_;

@@ -21,7 +21,8 @@ Result<ProcessStat> parse_process_stat(std::string_view text) {
   std::string_view remainder = command_end == std::string_view::npos ? "" : text.substr(command_end + 2);
   std::array<std::string_view, 50> fields;
   for (size_t index = 0; index < fields.size(); ++index) {
-    if (remainder.empty()) return make_error(EIO, "/proc/PID/stat has only {} fields after the command", index);
+    if (remainder.empty())
+      return make_error(EIO, "/proc/PID/stat has only {} fields after the command", index);
     fields[index] = remainder.substr(0, remainder.find(' '));
     remainder.remove_prefix(std::min(fields[index].size() + 1, remainder.size()));
   }
