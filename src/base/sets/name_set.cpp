@@ -1,6 +1,7 @@
 #include "base/sets/name_set.h"
 
 #include <algorithm>
+#include <mutex>
 #include <unordered_set>
 
 #include "base/common/lines.h"
@@ -20,6 +21,35 @@ constexpr uint64_t kBytesPerSteppedName = 72;
 constexpr uint64_t kBytesPerPattern = 288;  // For each distinct text around the last number.
 constexpr uint64_t kCopiesPerTextByte = 8;
 
+// An interval tree visits every range that spans a value. Only ranges with a step can do so without having
+// it.
+constexpr size_t kMaxSearchedSteppedRangeCount = 16;
+// No selector has more values in ranges with a step.
+constexpr uint64_t kMaxIndexedValueCount = NameSet::kMaxExpansionBytes / kBytesPerSteppedName;
+
+bool is_stepped(const NumberRange& range) { return range.step > 1 && range.size() > 1; }
+
+// The values of the ranges with a step, which the first search lists and sorts.
+class SteppedValues {
+ public:
+  bool contains(std::span<const NumberRange> ranges, uint64_t value, size_t digit_count) const {
+    std::call_once(flag_, [&] {
+      for (const NumberRange& range : ranges) {
+        for (uint64_t number = range.first; is_stepped(range) && number <= range.last; number += range.step)
+          keys_.push_back(get_key(number, count_digits(number, range.width)));
+      }
+      std::ranges::sort(keys_);
+    });
+    return std::ranges::binary_search(keys_, get_key(value, digit_count));
+  }
+
+ private:
+  static uint64_t get_key(uint64_t value, size_t digit_count) { return kPowersOfTen[digit_count] + value; }
+
+  mutable std::once_flag flag_;
+  mutable std::vector<uint64_t> keys_;
+};
+
 // A range list in brackets, and the text that follows it.
 struct Dimension {
   std::vector<NumberRange> ranges;
@@ -32,6 +62,7 @@ struct Dimension {
     uint32_t max_last_index = 0;  // Of the subtree's range with the highest `last`.
   };
   std::vector<TreeNode> tree;
+  std::unique_ptr<SteppedValues> stepped_values;  // If set, `tree` has no range with a step.
 
   void append_range(const NumberRange& range) {
     if (!ranges.empty() && range.first <= ranges.back().last) is_ascending = false;
@@ -45,8 +76,19 @@ struct Dimension {
 
   void build_tree() {
     if (is_ascending) return;
+    size_t stepped_range_count = 0;
+    uint64_t stepped_value_count = 0;
+    for (const NumberRange& range : ranges) {
+      if (!is_stepped(range)) continue;
+      ++stepped_range_count;
+      stepped_value_count += range.size();
+    }
+    if (stepped_range_count > kMaxSearchedSteppedRangeCount && stepped_value_count <= kMaxIndexedValueCount)
+      stepped_values = std::make_unique<SteppedValues>();
     tree.reserve(ranges.size());
-    for (uint32_t index = 0; index < ranges.size(); ++index) tree.push_back({index});
+    for (uint32_t index = 0; index < ranges.size(); ++index) {
+      if (!stepped_values || !is_stepped(ranges[index])) tree.push_back({index});
+    }
     std::ranges::sort(tree, {}, [this](const TreeNode& node) { return ranges[node.range_index].first; });
     set_maxima(tree);
   }
@@ -74,6 +116,7 @@ struct Dimension {
   }
 
   bool contains(uint64_t value, size_t digit_count) const {
+    if (stepped_values && stepped_values->contains(ranges, value, digit_count)) return true;
     if (!is_ascending) return search_tree(tree, value, digit_count);
     const auto candidate = std::ranges::lower_bound(ranges, value, {}, &NumberRange::last);
     return candidate != ranges.end() && has_value(*candidate, value, digit_count);

@@ -1,12 +1,11 @@
 #!/bin/bash
 # A selector may have 2,097,152 names in ranges with a step, each call returns within its timeout, and one client fails
 # no operation of another. A client selects the ranks of 8,000 of the 16,000 hosts of a cyclic placement: 8,000 ranges
-# such as 7-511999/16000, with 256,000 names. The front end tests each of the job's ranks against each range in its
-# event loop, so another client's `resume` gets no answer. With trigger=0 the selector lists the same ranks without
+# such as 7-511999/16000, with 256,000 names. A front end that tests each rank against each range in its
+# event loop gives no answer to another client's `resume`. With trigger=0 the selector lists the same ranks without
 # steps.
 # exclusive: yes
 # timeout: 200
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 start_session --simulate 64 --ranks-per-node 8000
@@ -38,4 +37,4 @@ poll_until 150 tgfs ls groups 2> /dev/null || true
 echo "the front end answered again after a further $((SECONDS - start_time)) s"
 wait "$client_pid"
 exit_status=$resume_status output=$resume_output
-check_known_issue expect_status 0
+expect_status 0

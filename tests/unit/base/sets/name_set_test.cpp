@@ -24,6 +24,22 @@ TEST(NameSetTest, AcceptsAStepWithAnEscapedSlash) {
   EXPECT_THAT(expand_set("n[0-5%2F3]"), ElementsAre("n0", "n3"));
 }
 
+TEST(NameSetTest, ContainsTheNamesOfManyInterleavedRangesWithSteps) {
+  for (const int range_count : {4, 100}) {
+    std::string text = "n[1990-1999,5";
+    for (int index = 0; index < range_count; ++index)
+      text += fmt::format(",{0:0{1}}-{2:0{1}}/{3}", 3 * index, 1 + index % 3, 1500 + index, 301 + index);
+    const NameSet set = NameSet::parse(text + "]").value();
+    const Names names = set.expand();
+    for (int number = 0; number < 2100; ++number) {
+      for (int width = 1; width <= 5; ++width) {
+        const std::string name = fmt::format("n{:0{}}", number, width);
+        ASSERT_EQ(set.contains(name), std::ranges::count(names, name) > 0) << name;
+      }
+    }
+  }
+}
+
 TEST(NameSetTest, KeepsZeroPaddingApart) {
   const NameSet set = NameSet::parse("n[01-10],0").value();
   for (const char* name : {"n01", "n10", "0"}) EXPECT_TRUE(set.contains(name)) << name;
