@@ -22,6 +22,8 @@ namespace {
 
 constexpr size_t kMaxEventCount = 64;
 constexpr Duration kRegistrationRetryInterval = std::chrono::milliseconds(50);
+constexpr Duration kMaxStepDuration = std::chrono::milliseconds(50);
+constexpr Duration kMinStepLogInterval = std::chrono::seconds(1);
 
 int check_system_call(int return_value, const char* name) {
   if (return_value < 0) throw std::system_error(errno, std::generic_category(), name);
@@ -173,15 +175,34 @@ class EpollLoop final : public EventLoop {
     if (event_count < 0 && errno == EINTR) return;
     events_ = std::span(events).first(check_system_call(event_count, "epoll_wait"));
     for (const epoll_event& event : events_) __builtin_prefetch(event.data.ptr);
+    step_start_time_ = Clock::now();
     for (const epoll_event& event : events_) {
-      if (event.data.ptr != nullptr) static_cast<Watch*>(event.data.ptr)->handle_event(event);
+      if (event.data.ptr == nullptr) continue;
+      const char* const cause = event.data.ptr == &task_watch_ ? "results of other threads" : "a descriptor";
+      static_cast<Watch*>(event.data.ptr)->handle_event(event);
+      finish_step(cause);
     }
     events_ = {};
   }
 
   void run_timers() {
-    timer_run_time_ = Clock::now();
-    while (!timers_.empty() && timers_.begin()->first < timer_run_time_) timers_.begin()->second->expire();
+    step_start_time_ = timer_run_time_ = Clock::now();
+    while (!timers_.empty() && timers_.begin()->first < timer_run_time_) {
+      timers_.begin()->second->expire();
+      finish_step("a timer");
+    }
+  }
+
+  void finish_step(const char* cause) {
+    const TimePoint start_time = std::exchange(step_start_time_, Clock::now());
+    if (step_start_time_ - start_time > kMaxStepDuration) log_step(cause, step_start_time_ - start_time);
+  }
+
+  [[gnu::cold]] void log_step(const char* cause, Duration duration) {
+    if (step_start_time_ < next_step_log_time_ && duration <= logged_step_duration_) return;
+    next_step_log_time_ = step_start_time_ + kMinStepLogInterval;
+    logged_step_duration_ = duration;
+    log_event("a step of the event loop took {} ms, for {}", duration / std::chrono::milliseconds(1), cause);
   }
 
   void run_tasks() {
@@ -203,6 +224,7 @@ class EpollLoop final : public EventLoop {
   std::span<epoll_event> events_;  // Those that are being handled. A destroyed watch clears its own.
   TimePoint armed_time_;           // Of `timer_descriptor_`.
   TimePoint timer_run_time_;
+  TimePoint step_start_time_;
   TimerQueue timers_;
   const FileDescriptor timer_descriptor_{
       check_system_call(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC), "timerfd_create")};
@@ -210,6 +232,9 @@ class EpollLoop final : public EventLoop {
   Watch timer_watch_{*this, timer_descriptor_.get(),
                      [this](bool, bool) { reset_counter(timer_descriptor_); }};
   Watch task_watch_{*this, task_descriptor_.get(), [this](bool, bool) { run_tasks(); }};
+  TimePoint
+      next_step_log_time_;  // Until then, only a step that is longer than the last logged one is logged.
+  Duration logged_step_duration_{};
   std::mutex mutex_;
   std::vector<std::function<void()>> tasks_;
 };

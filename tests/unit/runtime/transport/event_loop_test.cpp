@@ -5,6 +5,7 @@
 #include <latch>
 #include <thread>
 
+#include "base/common/event_log.h"
 #include "base/common/file_descriptor.h"
 #include "loop_test_support.h"
 #include "runtime/transport/worker_pool.h"
@@ -36,6 +37,25 @@ TEST(EventLoop, CallbackCanDestroyItsWatchAndKeepItsCaptures) {
   ASSERT_TRUE(run_until(*loop, [&] { return !watch; }));
   run_for(*loop, 5ms);
   EXPECT_EQ(output, std::string(100, 'x'));
+}
+
+TEST(EventLoop, LogsALongStep) {
+  struct TextLog final : EventLog {
+    void append_event(std::string_view message) override { text += message; }
+    std::string get_text() override { return text; }
+    std::string text;
+  } log;
+  const auto loop = create_event_loop();
+  const auto timer = loop->create_timer([&] {
+    std::this_thread::sleep_for(60ms);
+    loop->stop();
+  });
+  timer->set_expiry(Clock::now());
+  event_log = &log;
+  loop->run();
+  event_log = nullptr;
+  EXPECT_TRUE(log.text.starts_with("a step of the event loop took ")) << log.text;
+  EXPECT_TRUE(log.text.ends_with(" ms, for a timer")) << log.text;
 }
 
 TEST(EventLoop, WatchRetriesAFailedRegistration) {
