@@ -4,6 +4,7 @@
 #include "provider/exports/temporary_name.h"
 #include "runtime/session/session_key.h"
 #include "tgfsd/runtime.h"
+#include "tgfsd/warm_up.h"
 
 namespace tgfs {
 namespace {
@@ -32,6 +33,7 @@ class JoiningDaemon {
       log_event("joined the front end at {}; tgfs {} listens on {}", settings_.config.join_address,
                 TGFS_VERSION, runtime_.get_config().identity.address);
       if (on_readiness_) std::exchange(on_readiness_, nullptr)(runtime_.get_config().identity.address);
+      warm_up_read_path();
     };
     config.on_temporary_refusal = [this](const Error& refusal) { last_error_ = refusal; };
     return config;
