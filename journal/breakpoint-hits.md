@@ -60,3 +60,9 @@ other changes of the stop table too.
 | `stop_for` | 44-55 | 55-64 |
 | `release` | 9.7-12.3 | 16.7-18.2 |
 | `break @crash` | 31-36 | 38-41 |
+
+## Whether a stop is an event
+
+`events` held back a stop of a process with breakpoints for 150 ms, in case it was a hit, and published it at once if the process seemed to run again. Both are guesses, and under load
+they gave false `stopped` and `continued`. The monitor now asks the holder, through the socket of its reports. The holder answers only while the process has no unrecorded hit, so each earlier
+hit's report precedes the answer. A periodic report without a request was rejected: it would wake the node server 20 times a second beside every job under `watch --crash`.

@@ -68,7 +68,8 @@ class TreeNode:
 class Event:
     """An event of `members`, such as the `kind` "killed" with the `detail` "SIGSEGV".
 
-    `first_member` had it first, at `first_time` seconds since the epoch on its host.
+    `first_member` was seen to have it first, at `first_time` seconds since the epoch on its host.
+    With `is_ordered`, all members are on that host, and its kernel has ordered their exits.
     """
 
     kind: str
@@ -76,6 +77,7 @@ class Event:
     members: NameSet
     first_member: Name
     first_time: float
+    is_ordered: bool = False
 
 
 @dataclass(frozen=True)

@@ -46,10 +46,11 @@ ContentParts render_events(const std::vector<EventClass>& classes, const MemberT
     const std::string_view text = event.text;
     const std::string_view kind = text.substr(0, text.find(' '));
     output.append_formatted(
-        R"({{"kind": {}, "detail": {}, "members": "{}", "first_member": "{}", "first_time": {}.{:06}}})",
+        R"({{"kind": {}, "detail": {}, "members": "{}", "first_member": "{}", "first_time": {}.{:06}, )"
+        R"("is_ordered": {}}})",
         quote_json(kind), quote_json(text.substr(std::min(kind.size() + 1, text.size()))),
         format_members(event.members), format_members(RangeSet::from_value(event.first_member)),
-        event.first_time_ns / 1'000'000'000, event.first_time_ns % 1'000'000'000 / 1000);
+        event.first_time_ns / 1'000'000'000, event.first_time_ns % 1'000'000'000 / 1000, event.is_ordered);
   });
   return output.take_parts();
 }

@@ -31,7 +31,7 @@ NodeResult EventServer::take_events(const OperationContext& context, uint64_t gr
     uint32_t position = 0;
     for (ProcessEvent& event : queue->take_events(subscription.has_events)) {
       classes.add_class({position++, std::move(event.text), event.is_exit, event.time_ns, member,
-                         RangeSet::from_value(member)});
+                         RangeSet::from_value(member), event.is_ordered});
     }
   }
   if (!is_repeated) {

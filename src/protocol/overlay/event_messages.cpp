@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "base/sets/member_table.h"
+
 namespace tgfs {
 namespace {
 
@@ -18,6 +20,8 @@ void EventClasses::add_class(EventClass added) {
     return;
   }
   merged.members |= added.members;
+  merged.is_ordered &= added.is_ordered && unpack_member_id(merged.first_member).node ==
+                                               unpack_member_id(added.first_member).node;
   std::tie(merged.first_time_ns, merged.first_member) =
       std::min(std::pair(merged.first_time_ns, merged.first_member),
                std::pair(added.first_time_ns, added.first_member));

@@ -43,8 +43,9 @@ struct EventClass {
   uint64_t first_time_ns = 0;
   uint64_t first_member = 0;  // Has the event with that time.
   RangeSet members;           // Packed IDs, as is `first_member`.
+  bool is_ordered = false;    // All members are on one node, and their events have ProcessEvent::is_ordered.
 
-  TGFS_FIELDS(position, text, is_exit, first_time_ns, first_member, members)
+  TGFS_FIELDS(position, text, is_exit, first_time_ns, first_member, members, is_ordered)
 };
 
 // The events of disjoint sets of members.

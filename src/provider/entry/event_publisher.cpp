@@ -36,7 +36,7 @@ void EventPublisher::publish_continuation() {
   if (std::exchange(is_stopped_, false)) publish_event("continued");
 }
 
-void EventPublisher::publish_exit(int wait_status) {
+void EventPublisher::publish_exit(int wait_status, uint64_t ordered_time_ns) {
   if (has_exited()) return;
   is_stopped_ = false;
   std::string text = "exited";
@@ -44,16 +44,21 @@ void EventPublisher::publish_exit(int wait_status) {
     text = WIFSIGNALED(wait_status) ? "killed " + format_signal_name(WTERMSIG(wait_status))
                                     : fmt::format("exited {}", WEXITSTATUS(wait_status));
   }
-  state_ = publish_event(std::move(text), /*is_exit=*/true);
+  state_ = publish_event(std::move(text), /*is_exit=*/true, ordered_time_ns);
 }
 
-ProcessEvent EventPublisher::publish_event(std::string text, bool is_exit) {
-  const std::chrono::nanoseconds time = std::chrono::system_clock::now().time_since_epoch();
-  ProcessEvent event{std::move(text), static_cast<uint64_t>(time.count()), is_exit};
+ProcessEvent EventPublisher::publish_event(std::string text, bool is_exit, uint64_t ordered_time_ns) {
+  const bool is_ordered = ordered_time_ns != 0;
+  ProcessEvent event{std::move(text), is_ordered ? ordered_time_ns : get_event_time_ns(), is_exit,
+                     is_ordered};
   for (const auto& weak_queue : queues_) {
     if (const auto queue = weak_queue.lock()) queue->add_event(event);
   }
   return event;
+}
+
+uint64_t get_event_time_ns() {
+  return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
 }
 
 std::string format_signal_name(int signal_number) {

@@ -21,16 +21,20 @@ class EventPublisher {
   void publish_stop(std::string text = "stopped");
   // Does nothing unless the process is stopped.
   void publish_continuation();
-  // `wait_status` is as for waitpid, or -1 if it is unknown.
-  void publish_exit(int wait_status);
+  // `wait_status` is as for waitpid, or -1 if it is unknown. Unless `ordered_time_ns` is 0, it is the event's
+  // time, and the event has `is_ordered`.
+  void publish_exit(int wait_status, uint64_t ordered_time_ns = 0);
 
  private:
-  ProcessEvent publish_event(std::string text, bool is_exit = false);
+  ProcessEvent publish_event(std::string text, bool is_exit = false, uint64_t ordered_time_ns = 0);
 
   std::vector<std::weak_ptr<EventQueue>> queues_;
   ProcessEvent state_;
   bool is_stopped_ = false;
 };
+
+// Returns the current value for ProcessEvent::time_ns.
+uint64_t get_event_time_ns();
 
 // Returns a name such as `SIGSEGV`, or else the number.
 std::string format_signal_name(int signal_number);

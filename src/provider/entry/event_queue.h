@@ -17,6 +17,8 @@ struct ProcessEvent {
   std::string text;      // One line without its newline: the kind, and then any detail.
   uint64_t time_ns = 0;  // Since the epoch, on the host's clock.
   bool is_exit = false;  // No event follows.
+  // Among such events of one node server, `time_ns` increases by at least 1 us in the kernel's order.
+  bool is_ordered = false;
 };
 
 // The unread events of one member of one open file. Thread-safe.

@@ -2,7 +2,6 @@
 # One client releases each hit of `break solve`, while another reads a global structure of the rank. Nothing resumes the
 # rank before that release, so `events` must have no `continued` or `stopped` within a hold.
 # exclusive: yes
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 -fno-inline << 'END'
@@ -56,4 +55,4 @@ start_session
 run_command python3 client.py "$( ((trigger)) && echo values/clock_state || echo cmdline)"
 expect_status 0
 reject_output Traceback
-check_known_issue reject_output 'false events'
+reject_output 'false events'

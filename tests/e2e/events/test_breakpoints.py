@@ -32,15 +32,18 @@ class Job:
         (error,) = refusal.value.report.errors
         return f"{error.error}: {error.message}"
 
-    def expect_events(self, *expected):
+    def read_events(self, min_count):
         actual = []
-        while len(actual) < len(expected):
+        while len(actual) < min_count:
             events = self.events.read().events
             assert events, f"timeout after {actual}"
             actual += [
                 f"{rank}: {item.kind} {item.detail}".strip() for item in events for rank in item.members
             ]
-        assert sorted(actual, key=lambda line: line[0]) == list(expected)
+        return sorted(actual, key=lambda line: line[0])
+
+    def expect_events(self, *expected):
+        assert self.read_events(len(expected)) == list(expected)
 
     def list_helpers(self):
         node = psutil.Process(self.session.get_daemons("node")[0].pid)
@@ -159,12 +162,12 @@ def test_bad_locations_are_refused_with_the_cause(job):
 def test_expired_hold_clears_its_breakpoint(job):
     job.write_command("break take_step 500ms")
     send_line(job.ranks[0], "loop")
-    job.expect_events("0: breakpoint take_step")
+    texts = job.read_events(3)
+    assert texts[0] == "0: breakpoint take_step"
+    assert sorted(texts[1:]) == ["0: cleared take_step", "0: continued"]
     wait_until_running_freely(job.ranks[0])
-    texts = set()
-    while len(texts) < 2:
-        texts |= {(event.kind, event.detail) for event in job.events.read().events}
-    assert texts == {("continued", ""), ("cleared", "take_step")}
+    job.ranks[0].kill()
+    job.expect_events("0: killed SIGKILL")
 
 
 @run_in_pid_namespace

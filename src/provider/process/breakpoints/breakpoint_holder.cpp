@@ -26,7 +26,8 @@ int wait_for_input(const HeldProcesses& processes, const FileDescriptor& epoll) 
   Duration delay = kIdlePollInterval;
   for (const auto& [key, process] : processes)
     delay = std::clamp(process.get_poll_time() - now, Duration(), delay);
-  std::array<pollfd, 2> inputs{{{kHolderRequestDescriptor, POLLIN}, {epoll.get(), POLLIN}}};
+  std::array<pollfd, 3> inputs{
+      {{kHolderRequestDescriptor, POLLIN}, {kHolderReportDescriptor, POLLIN}, {epoll.get(), POLLIN}}};
   const timespec timeout{0, std::chrono::nanoseconds(delay).count()};
   ppoll(inputs.data(), inputs.size(), &timeout, nullptr);
   return inputs.front().revents;
@@ -47,6 +48,20 @@ void poll_processes(HeldProcesses& processes, const FileDescriptor& epoll,
   }
 }
 
+void answer_hit_checks(HeldProcesses& processes) {
+  for (HitCheckRequest request;
+       recv(kHolderReportDescriptor, &request, sizeof request, MSG_DONTWAIT) == sizeof request;) {
+    const HolderReport report{.process_key = request.process_key,
+                              .checked_change_count = request.change_count};
+    const auto position = processes.find(request.process_key);
+    if (position == processes.end()) {
+      send_holder_message(kHolderReportDescriptor, encode_value(report));
+    } else if (!position->second.has_unrecorded_hit()) {
+      position->second.send_report(report);
+    }
+  }
+}
+
 }  // namespace
 
 void send_holder_message(int socket, std::string_view bytes) {
@@ -62,6 +77,7 @@ void run_breakpoint_holder(const StopHolder& server, pid_t server_pid) {
   // A tracer, which shares the node server's descriptors, can outlive it.
   while ((wait_for_input(processes, epoll) & POLLHUP) == 0 && getppid() == server_pid) {
     poll_processes(processes, epoll, last_pid_file);
+    answer_hit_checks(processes);
     const ssize_t size = recv(kHolderRequestDescriptor, buffer.data(), buffer.size(), MSG_DONTWAIT);
     if (size <= 0) continue;
     const auto request = decode_value<HolderRequest>({buffer.data(), static_cast<size_t>(size)});

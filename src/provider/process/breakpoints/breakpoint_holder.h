@@ -25,6 +25,12 @@ struct HolderResponse {
   TGFS_FIELDS(number, error)
 };
 
+// See EventMonitor::HitCheck. It arrives on the socket of reports.
+struct HitCheckRequest {
+  uint64_t process_key = 0;
+  uint64_t change_count = 0;
+};
+
 // Follows each change.
 struct HolderReport {
   uint64_t process_key = 0;
@@ -33,8 +39,11 @@ struct HolderReport {
   uint32_t marked_thread_id = 0;             // Has the marker of the stop of `hit_texts`.
   std::vector<std::string> hit_texts;        // The events of the breakpoints that now hold the process.
   std::vector<std::string> ended_locations;  // Without a request.
+  bool has_canceled_hit = false;
+  std::optional<uint64_t> checked_change_count;  // Of a HitCheckRequest. Each earlier hit has been reported.
 
-  TGFS_FIELDS(process_key, process_inode, has_breakpoints, marked_thread_id, hit_texts, ended_locations)
+  TGFS_FIELDS(process_key, process_inode, has_breakpoints, marked_thread_id, hit_texts, ended_locations,
+              has_canceled_hit, checked_change_count)
 };
 
 // Both are SOCK_SEQPACKET sockets.

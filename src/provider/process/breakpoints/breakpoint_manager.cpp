@@ -96,7 +96,12 @@ Status BreakpointManager::start_holder() try {
   setsockopt(requests->first.get(), SOL_SOCKET, SO_RCVTIMEO, &kResponseTimeout, sizeof kResponseTimeout);
   setsockopt(reports->first.get(), SOL_SOCKET, SO_RCVTIMEO, &kHolderCheckInterval,
              sizeof kHolderCheckInterval);
-  readers_.emplace_back([this, socket = std::move(reports->first)] { read_reports(socket); });
+  const auto report_socket = std::make_shared<FileDescriptor>(std::move(reports->first));
+  readers_.emplace_back([this, report_socket] { read_reports(*report_socket); });
+  events_.set_hit_check([report_socket](uint64_t key, uint64_t change_count) {
+    const HitCheckRequest request{key, change_count};
+    send(report_socket->get(), &request, sizeof request, MSG_DONTWAIT | MSG_NOSIGNAL);
+  });
   const auto pid = fork_isolated_child({.has_own_session = true},
                                        {{{requests->second.get(), kHolderRequestDescriptor},
                                          {reports->second.get(), kHolderReportDescriptor}}},
@@ -134,6 +139,8 @@ void BreakpointManager::read_reports(const FileDescriptor& socket) {
     }
     const uint64_t key = report->process_key;
     if (!report->hit_texts.empty()) handle_hit(*report);
+    if (report->has_canceled_hit) events_.cancel_hit(key);
+    if (report->checked_change_count) events_.confirm_stop(key, *report->checked_change_count);
     for (const std::string& location : report->ended_locations)
       events_.publish_notice(key, "cleared " + location);
     keys.erase(key);

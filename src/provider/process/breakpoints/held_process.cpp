@@ -110,10 +110,7 @@ bool HeldProcess::poll_process(bool has_event, const std::string& last_pid) {
   // A thread has its ID before it is listed, so two polls follow each new ID.
   const bool may_have_new_thread = last_pid.empty() || last_pid != last_pids_[1];
   last_pids_ = {last_pid, last_pids_[0]};
-  // If nobody has released or renewed its hold, each further hit would only delay the job.
-  const auto has_expired = [now](const ActiveBreakpoint& breakpoint) {
-    return std::min(breakpoint.expiry, breakpoint.hold_expiry) <= now;
-  };
+  const auto has_expired = [now](const ActiveBreakpoint& breakpoint) { return breakpoint.has_expired(now); };
   if (!poll_filter_.needs_read(now, read_cpu_time(process_->get_pid())) && !has_event && is_only_waiting_ &&
       !may_have_new_thread && std::ranges::none_of(breakpoints_, has_expired))
     return true;
@@ -249,6 +246,8 @@ void HeldProcess::record_hits() {
 
 HeldProcess::HitOutcome HeldProcess::hold_process(const Hit& hit) {
   end_unmapped_breakpoints();
+  // The node server can resume the process at a hold's expiry before a poll has seen that.
+  end_breakpoints([&](const ActiveBreakpoint& breakpoint) { return breakpoint.has_expired(hit.time); });
   HolderReport report;
   bool is_held = false;
   for (auto next = breakpoints_.begin(); next != breakpoints_.end();) {
@@ -277,6 +276,7 @@ bool HeldProcess::cancel_hit(const Hit& hit, bool checks_state) {
   const auto result = apply_hit(hit, kNoLeaseOwner, Clock::now(), checks_state);
   if (!result && result.error().code == EAGAIN) return false;
   if (!result) process_->try_send_signal(SIGCONT);
+  send_report({.has_canceled_hit = true});
   return true;
 }
 

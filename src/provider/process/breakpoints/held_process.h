@@ -20,6 +20,7 @@ class HeldProcess {
   // Returns whether it is still needed. `last_pid` is the ID that the kernel has last given to a thread, or
   // empty if that is unknown.
   bool poll_process(bool has_event, const std::string& last_pid);
+  bool has_unrecorded_hit() { return !registers_.collect_hits().empty(); }
   void remove_breakpoints();
   // Follows `remove_breakpoints`. The threads of unrecorded hits have until `deadline` to stop.
   void end_holds(TimePoint deadline);
@@ -30,6 +31,9 @@ class HeldProcess {
     TimePoint expiry = kNever;
     TimePoint hold_expiry = kNever;  // kNever unless it holds the process.
     std::optional<CodeOrigins> origins;
+
+    // If nobody has released or renewed its hold, each further hit would only delay the job.
+    bool has_expired(TimePoint time) const { return std::min(expiry, hold_expiry) <= time; }
   };
   enum class HitOutcome : uint8_t { kHeld, kUnclaimed, kNotStopped };
 

@@ -1,6 +1,7 @@
 #include "provider/process/events/event_monitor.h"
 
 #include <poll.h>
+#include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
 #include <sys/syscall.h>
@@ -14,8 +15,7 @@ using namespace std::chrono_literals;
 
 constexpr auto kPollInterval = 100ms;
 constexpr Duration kMaxWaitTime = 1s;
-// Of a process that has breakpoints, before its stop counts as another program's.
-constexpr Duration kMaxHitDelay = 150ms;
+constexpr uint64_t kMinExitIntervalNs = 1000;  // The resolution of a result's times.
 
 // `struct pidfd_info` of Linux 6.15.
 struct PidfdInfo {
@@ -50,6 +50,12 @@ int read_wait_status(const Process& process, const FileDescriptor& pidfd) {
     if (!has_info && (errno != ESRCH || ++missing_count > 3)) break;
   }
   return -1;
+}
+
+Status add_to_epoll(const FileDescriptor& epoll, const FileDescriptor& file, uint32_t flags, uint64_t key) {
+  epoll_event event{EPOLLIN | flags, {.u64 = key}};
+  if (epoll_ctl(epoll.get(), EPOLL_CTL_ADD, file.get(), &event) == 0) return {};
+  return make_system_error("epoll_ctl");
 }
 
 // Returns nothing if the state is in transition or cannot be read, and ESRCH after the exit.
@@ -102,15 +108,25 @@ Result<std::shared_ptr<EventQueue>> EventMonitor::create_queue(const ProcessPoin
 Result<EventMonitor::MonitoredPointer> EventMonitor::add_process(const ProcessPointer& process) try {
   if (const auto position = processes_.find(process->get_key()); position != processes_.end())
     return position->second;
-  if (!wakeup_) wakeup_.reset(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
-  if (!wakeup_) return make_system_error("eventfd");
+  if (!epoll_) {
+    wakeup_.reset(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+    FileDescriptor epoll(wakeup_ ? epoll_create1(EPOLL_CLOEXEC) : -1);
+    if (!epoll) return make_system_error("cannot observe exits");
+    if (const Status status = add_to_epoll(epoll, wakeup_, EPOLLET, 0); !status) return forward_error(status);
+    epoll_ = std::move(epoll);
+  }
   FileDescriptor pidfd(static_cast<int>(syscall(SYS_pidfd_open, process->get_pid(), 0)));
   if (!pidfd && (errno == EMFILE || errno == ENFILE)) return make_system_error("pidfd_open");
   if (process->has_exited()) pidfd.reset();  // It may be that of a later process.
+  if (const Status status = pidfd ? add_to_epoll(epoll_, pidfd, EPOLLONESHOT, process->get_key()) : Status();
+      !status)
+    return forward_error(status);
+  pollfd exit_request{pidfd.get(), POLLIN};
+  const bool is_ordered = pidfd && poll(&exit_request, 1, 0) == 0;
   if (!thread_.joinable()) thread_ = std::jthread(std::bind_front(&EventMonitor::poll_processes, this));
   eventfd_write(wakeup_.get(), 1);
   return processes_[process->get_key()] =
-             std::make_shared<MonitoredProcess>(MonitoredProcess{process, std::move(pidfd)});
+             std::make_shared<MonitoredProcess>(MonitoredProcess{process, std::move(pidfd), is_ordered});
 } catch (const std::system_error& error) {
   return make_error(EAGAIN, "cannot start the thread that observes events: {}", error.what());
 }
@@ -131,7 +147,7 @@ void EventMonitor::publish_state(uint64_t key, StopChange change) {
 }
 
 void EventMonitor::publish_delayed_stop(MonitoredProcess& monitored) {
-  if (std::exchange(monitored.unpublished_stop_time, kNever) != kNever) monitored.publisher.publish_stop();
+  if (std::exchange(monitored.has_unconfirmed_stop, false)) monitored.publisher.publish_stop();
 }
 
 void EventMonitor::finish_resume(MonitoredProcess& monitored) {
@@ -141,7 +157,8 @@ void EventMonitor::finish_resume(MonitoredProcess& monitored) {
 void EventMonitor::publish_exit(MonitoredProcess& monitored, int wait_status) {
   publish_delayed_stop(monitored);
   finish_resume(monitored);
-  monitored.publisher.publish_exit(wait_status);
+  last_exit_time_ns_ = std::max(last_exit_time_ns_ + kMinExitIntervalNs, get_event_time_ns());
+  monitored.publisher.publish_exit(wait_status, monitored.is_ordered ? last_exit_time_ns_ : 0);
   record_change(monitored);
 }
 
@@ -169,9 +186,28 @@ void EventMonitor::set_has_breakpoints(uint64_t key, bool has_breakpoints) {
   if (has_breakpoints) keys_with_breakpoints_.insert(key);
 }
 
+void EventMonitor::set_hit_check(HitCheck check_hits) {
+  const std::lock_guard lock(mutex_);
+  check_hits_ = std::move(check_hits);
+}
+
+void EventMonitor::confirm_stop(uint64_t key, uint64_t change_count) {
+  const std::lock_guard lock(mutex_);
+  const auto position = processes_.find(key);
+  if (position == processes_.end() || position->second->change_count != change_count) return;
+  publish_delayed_stop(*position->second);
+  record_change(*position->second);
+}
+
+void EventMonitor::cancel_hit(uint64_t key) {
+  const std::lock_guard lock(mutex_);
+  if (const auto position = processes_.find(key); position != processes_.end())
+    record_change(*position->second);
+}
+
 void EventMonitor::record_change(MonitoredProcess& monitored) {
   ++monitored.change_count;
-  monitored.unpublished_stop_time = kNever;
+  monitored.has_unconfirmed_stop = false;
   if (!monitored.publisher.is_stopped()) monitored.marked_thread_id = 0;
   event_count_->add_event();
 }
@@ -180,63 +216,71 @@ void EventMonitor::observe_process(MonitoredProcess& monitored, bool is_first_ob
   std::unique_lock lock(mutex_);
   EventPublisher& publisher = monitored.publisher;
   if (publisher.has_exited()) return;
+  const uint64_t key = monitored.process->get_key();
+  const auto may_be_hit = [&] { return check_hits_ && keys_with_breakpoints_.contains(key); };
+  if (monitored.has_unconfirmed_stop && may_be_hit()) {
+    check_hits_(key, monitored.change_count);
+  } else if (monitored.has_unconfirmed_stop) {
+    publish_delayed_stop(monitored);
+    record_change(monitored);
+  }
   const uint64_t change_count = monitored.change_count;
-  const bool was_stopped = publisher.is_stopped() || monitored.unpublished_stop_time != kNever;
+  const bool was_stopped = publisher.is_stopped() || monitored.has_unconfirmed_stop;
   const pid_t marked_thread_id = monitored.marked_thread_id;
   if (!monitored.poll_filter.needs_read(Clock::now(), read_cpu_time(monitored.process->get_pid())) &&
       !was_stopped)
     return;
   lock.unlock();
   const auto is_stopped = read_is_stopped(*monitored.process, was_stopped, marked_thread_id);
+  if (!is_stopped && monitored.is_ordered) return;
   const int wait_status = is_stopped ? 0 : read_wait_status(*monitored.process, monitored.pidfd);
   lock.lock();
   if (!is_stopped) return publish_exit(monitored, wait_status);
-  if (monitored.change_count != change_count) return;
-  const bool has_changed = is_stopped->value_or(was_stopped) != was_stopped;
-  if (!has_changed && monitored.unpublished_stop_time > Clock::now() - kMaxHitDelay) return;
-  if (has_changed && !was_stopped && !is_first_observation &&
-      keys_with_breakpoints_.contains(monitored.process->get_key())) {
-    monitored.unpublished_stop_time = Clock::now();
+  if (monitored.change_count != change_count || monitored.has_unconfirmed_stop ||
+      is_stopped->value_or(was_stopped) == was_stopped)
     return;
+  if (!was_stopped && !is_first_observation && may_be_hit()) {
+    monitored.has_unconfirmed_stop = true;
+    return check_hits_(key, change_count);
   }
-  publish_delayed_stop(monitored);
-  if (has_changed) was_stopped ? publisher.publish_continuation() : publisher.publish_stop();
+  was_stopped ? publisher.publish_continuation() : publisher.publish_stop();
   record_change(monitored);
 }
 
+void EventMonitor::receive_exits(TimePoint deadline) {
+  const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+  std::array<epoll_event, 256> events{};
+  const int count =
+      epoll_wait(epoll_.get(), events.data(), events.size(),
+                 deadline == kNever ? -1 : static_cast<int>(std::max<int64_t>(timeout.count(), 0)));
+  for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
+    std::unique_lock lock(mutex_);
+    const auto position = processes_.find(uint64_t{event.data.u64});
+    if (position == processes_.end()) continue;
+    const MonitoredPointer monitored = position->second;
+    lock.unlock();
+    const int wait_status = read_wait_status(*monitored->process, monitored->pidfd);
+    lock.lock();
+    publish_exit(*monitored, wait_status);
+  }
+}
+
 void EventMonitor::poll_processes(const std::stop_token& stop_token) {
-  TimePoint poll_time = Clock::now() + kPollInterval;
-  while (!stop_token.stop_requested()) {
+  for (TimePoint poll_time = Clock::now() + kPollInterval; !stop_token.stop_requested();) {
+    // Exits come first, because their status may soon be gone.
+    receive_exits(poll_time);
+    if (poll_time != kNever && Clock::now() < poll_time) continue;
     std::vector<MonitoredPointer> processes;
-    std::vector<pollfd> descriptors;
     {
       const std::lock_guard lock(mutex_);
       std::erase_if(processes_, [](const auto& entry) {
         return !entry.second->publisher.has_queues() && entry.second->marked_thread_id == 0;
       });
-      for (const auto& [key, monitored] : processes_) {
-        if (monitored->publisher.has_exited()) continue;
-        processes.push_back(monitored);
-        descriptors.push_back({monitored->pidfd.get(), POLLIN});
-      }
-      descriptors.push_back({wakeup_.get(), POLLIN});
-      if (processes_.empty()) poll_time = kNever;
+      for (const auto& [key, monitored] : processes_) processes.push_back(monitored);
     }
-    const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(poll_time - Clock::now());
-    poll(descriptors.data(), descriptors.size(),
-         poll_time == kNever ? -1 : static_cast<int>(std::max<int64_t>(timeout.count(), 0)));
-    if (eventfd_t count = 0; descriptors.back().revents != 0) eventfd_read(wakeup_.get(), &count);
-    // Exits come first, because their status may soon be gone.
-    for (size_t index = 0; index < processes.size(); ++index) {
-      if (descriptors[index].revents == 0) continue;
-      const int wait_status = read_wait_status(*processes[index]->process, processes[index]->pidfd);
-      const std::lock_guard lock(mutex_);
-      publish_exit(*processes[index], wait_status);
-    }
-    if (poll_time != kNever && Clock::now() < poll_time) continue;
     for (const MonitoredPointer& monitored : processes)
       observe_process(*monitored, /*is_first_observation=*/false);
-    poll_time = Clock::now() + kPollInterval;
+    poll_time = processes.empty() ? kNever : Clock::now() + kPollInterval;
   }
 }
 

@@ -12,9 +12,15 @@
 
 namespace tgfs::process {
 
-// Linux reports a stop only to the parent, so the stops of other programs are polled. Thread-safe.
+// Linux reports a stop only to the parent, so the stops of other programs are polled. Exits are published in
+// the order of an epoll instance's ready list, which the kernel extends at each exit, also while this process
+// is paused. Thread-safe.
 class EventMonitor {
  public:
+  // Asks for a call of `confirm_stop` with these arguments, after the `publish_hit` or `cancel_hit` of each
+  // hit that the process has had so far. It must not block, and is repeated if the request is lost.
+  using HitCheck = std::function<void(uint64_t key, uint64_t change_count)>;
+
   EventMonitor();
   ~EventMonitor();
 
@@ -26,17 +32,23 @@ class EventMonitor {
   // `marked_thread_id` has a pending SIGSTOP.
   void publish_hit(const ProcessPointer& process, std::string text, pid_t marked_thread_id);
   void publish_notice(uint64_t key, std::string text);
-  // A stop of such a process waits for its `publish_hit`.
+  // Invariant: a stop of such a process is `stopped` only after `confirm_stop`, since it may be that of a
+  // hit.
   void set_has_breakpoints(uint64_t key, bool has_breakpoints);
+  void set_hit_check(HitCheck check_hits);
+  void confirm_stop(uint64_t key, uint64_t change_count);
+  // Follows the SIGCONT for a hit that no breakpoint holds. Its stop is no event.
+  void cancel_hit(uint64_t key);
 
  private:
   struct MonitoredProcess {
     ProcessPointer process;
-    FileDescriptor pidfd;  // Absent before Linux 5.3.
+    FileDescriptor pidfd;     // Absent before Linux 5.3.
+    bool is_ordered = false;  // It was alive when `epoll_` got `pidfd`.
     // Guarded by `mutex_`.
     EventPublisher publisher;
-    uint64_t change_count = 0;                 // An observation that overlaps a change is outdated.
-    TimePoint unpublished_stop_time = kNever;  // Of a stop that may be a hit.
+    uint64_t change_count = 0;  // An observation that overlaps a change is outdated.
+    bool has_unconfirmed_stop = false;
     StopPollFilter poll_filter;
     pid_t marked_thread_id = 0;  // 0 unless it is at a breakpoint.
     bool is_resuming = false;    // The next event follows a continuation.
@@ -51,6 +63,8 @@ class EventMonitor {
   static void finish_resume(MonitoredProcess& monitored);
   void publish_exit(MonitoredProcess& monitored, int wait_status);
   void record_change(MonitoredProcess& monitored);
+  // Publishes the exits of `epoll_`, for which it waits until `deadline`.
+  void receive_exits(TimePoint deadline);
   void poll_processes(const std::stop_token& stop_token);
 
   const std::shared_ptr<EventCount> event_count_ = std::make_shared<EventCount>();
@@ -58,6 +72,9 @@ class EventMonitor {
   std::mutex mutex_;
   std::map<uint64_t, MonitoredPointer> processes_;  // By key.
   std::set<uint64_t> keys_with_breakpoints_;
+  HitCheck check_hits_;
+  uint64_t last_exit_time_ns_ = 0;
+  FileDescriptor epoll_;   // Has each pidfd with its key, and `wakeup_` with 0.
   FileDescriptor wakeup_;  // An eventfd, for a change of `processes_`.
   std::jthread thread_;    // Started by the first process.
 };
