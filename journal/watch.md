@@ -68,3 +68,29 @@ It delays the report of a failure other than a fault by 300 ms, and reads the ra
 
 Two pairs look alike from outside, and stay open. A canceled job whose ranks handle `SIGTERM` ends with `SIGKILL` for all, as MPICH's does after `MPI_Abort`; `watch` gives
 both the status 6 and names no single rank. A wrapper's probe that exits with 1 looks like its program's failure until the wrapper goes on.
+
+## Evidence of order
+
+The two rules of the previous section were no evidence. A preempted monitor thread puts 5 ms between two exits of one `poll`, a paused node's
+result arrives late, and two exits that are 1 ms apart had no order at all. The last made a test of a cancellation fail in CI.
+
+| evidence | |
+| --- | --- |
+| One `epoll` instance for all pidfds (chosen) | The kernel appends to its ready list in each exit, so the list has the order also after a pause. The node server turns it into increasing times. |
+| A read of `status` after the first abnormal end (chosen) | A rank that is alive then ends later, whatever the clocks and delays. It costs one round trip, once. |
+| The age of each event, with bounds from the monitor's polls | Not built. It would order exits of two hosts that are over 100 ms apart while `watch` is delayed, but a class has one time for all its members. |
+
+The cost is precision: ends on different hosts within that round trip are now all candidates, where the clocks used to pick one.
+
+## The ledger of exits
+
+The thread of a job counted exits, and forgot the count whenever it reopened `events` or ended. `ExitReader` has sets instead: a rank is pending in some group, has exited,
+or is lost. An older group stays open while only it can deliver an exit. A model of four nodes with pauses, restarts and failing calls found two faults in
+my first version, at its seeds 214 and 6506. Both came from assuming that the two opens, of `status` and of `events`, find the same members.
+
+`watch` waited 3 s for that thread, and then exited with 0 whatever it knew. It now goes on while a reachable rank's exit is unread.
+
+## A script's commands
+
+The pair of a probe and a failing program differs in what follows. A status counts at once if the process had loaded MPI or a framework, or had no wrapper. Otherwise it waits for the wrapper's end, and
+is dropped if the rank gets a proven program. A later command without such proof drops nothing, because `./program; cp results` looks the same.

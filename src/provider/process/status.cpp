@@ -80,6 +80,7 @@ Result<std::string> read_status(const Process& process, std::string_view node_na
   append_field("cpu_percent", fmt::format("{:.1f}", cpu_usage.measure_percent(process.get_key(), *stat)));
   append_field("allowed_cpu_count", count_allowed_cpus(process));
   append_field("sampling", are_samples_limited_to_user_mode() ? "user_mode" : "all_modes");
+  if (identity && identity->is_command) append_field("role", "command");
   if (identity && !identity->slurm_job.empty()) append_field("slurm_job", identity->slurm_job);
   return text;
 }

@@ -8,6 +8,7 @@
 
 #include "tgfs/stacks/options.h"
 #include "tgfs/stacks/report.h"
+#include "tgfs/stacks/watch_outcome.h"
 
 namespace tgfs::stacks {
 
@@ -16,9 +17,6 @@ struct CrashOptions {
   Duration hold_duration{};      // After the report.
   bool awaits_hold_end = false;  // The session ends with the watch, and its holds with it.
 };
-
-// Whether the error of a call says only that the session is busy or briefly unreachable.
-bool is_transient_failure(int code);
 
 // Such a thread may be blocked in a read, so the process must then exit without static destructors.
 bool has_started_crash_threads();
@@ -40,9 +38,9 @@ class CrashMonitor {
   bool wait_until(TimePoint time);
   // With `holds_crashes`, returns the report of the first failure once that is ready.
   std::optional<Report> take_report();
-  // Waits until each job has been seen to end, or for a moment. Returns whether the job that ended last has
-  // failed.
-  bool has_last_job_failed();
+  // Waits until each job has been seen to end, or for a moment. Returns nothing if a reachable rank's exit
+  // has yet to be read.
+  std::optional<WatchOutcome> get_outcome();
 
   struct SharedState;
 

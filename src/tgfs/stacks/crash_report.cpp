@@ -60,23 +60,25 @@ Report make_empty_report(const Options& options) {
 
 }  // namespace
 
-std::string format_failure(const RankEvent& failure, const std::string& host) {
+std::string format_failure(const RankEvent& failure) {
   const std::string remark = failure.remark.empty() ? "" : "; " + failure.remark;
   if (failure.first_member.empty())
     return fmt::format("{} {}{}", format_ranks(failure.members), describe_event(failure), remark);
   const std::string others =
-      failure.members == failure.first_member ? "" : ", as the first of " + failure.members;
-  return fmt::format("rank {}{}{} {}{}{}", failure.first_member, host.empty() ? "" : " on ", host,
-                     describe_event(failure), others, remark);
+      failure.members == failure.first_member
+          ? ""
+          : (failure.is_ordered ? ", as the first of " : ", as one of ") + failure.members;
+  return fmt::format("rank {}{}{} {}{}{}", failure.first_member, failure.host.empty() ? "" : " on ",
+                     failure.host, describe_event(failure), others, remark);
 }
 
 Report build_crash_report(client::Session& session, const Options& options, const RankEvent& failure,
-                          const std::string& host, std::optional<TimedSample> last_sample) {
-  Crash crash{.summary = format_failure(failure, host) + '.',
+                          std::optional<TimedSample> last_sample) {
+  Crash crash{.summary = format_failure(failure) + '.',
               .kind = failure.kind,
               .detail = failure.detail,
               .member = failure.first_member,
-              .host = host};
+              .host = failure.host};
   const bool uses_last_sample = !failure.is_held() && last_sample;
   if (uses_last_sample) crash.summary += ' ' + explain_last_sample(failure, *last_sample);
   Result<Report> report = uses_last_sample ? std::move(last_sample->report) : read_stacks(session, options);

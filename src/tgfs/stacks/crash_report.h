@@ -12,12 +12,12 @@ struct TimedSample {
   TimePoint time;
 };
 
-// Returns a line such as `rank 3 on cn012 crashed with SIGSEGV`. `host` may be empty.
-std::string format_failure(const RankEvent& failure, const std::string& host);
+// Returns a line such as `rank 3 on cn012 crashed with SIGSEGV`.
+std::string format_failure(const RankEvent& failure);
 
 // Reads the job's stacks if `failure` is held, and otherwise takes `last_sample`. A failure to read them is
 // part of the report.
 Report build_crash_report(client::Session& session, const Options& options, const RankEvent& failure,
-                          const std::string& host, std::optional<TimedSample> last_sample);
+                          std::optional<TimedSample> last_sample);
 
 }  // namespace tgfs::stacks

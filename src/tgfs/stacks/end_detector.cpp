@@ -38,6 +38,7 @@ Result<bool> EndDetector::add_absence(TimePoint now, const RankAbsence& absence)
   // Node servers can end with their Slurm job, and so cannot report its end.
   const SlurmRun& run = *absence.slurm_run;
   add_slurm_run(run);
+  has_slurm_job_ended_normally_ = run.state == State::kEnded && !run.has_failed;
   if (run.state == State::kEnded) return true;
   if (run.state == State::kPending ? absence.has_seen_job || !start_time_.empty()
                                    : run.state == State::kRunning && run.start_time != start_time_)

@@ -23,7 +23,8 @@ struct SlurmRun {
 
   std::string job;
   State state = State::kUnknown;
-  std::string start_time;  // With kRunning. Each run of a requeued job has another.
+  std::string start_time;   // With kRunning. Each run of a requeued job has another.
+  bool has_failed = false;  // With kEnded. A cancellation or a time limit is no failure.
 };
 
 // What is known in a round in which no rank has answered.
@@ -45,10 +46,12 @@ class EndDetector {
   void add_slurm_run(const SlurmRun& run);
   // Returns whether the job has ended, or an error if it can no longer be watched.
   Result<bool> add_absence(TimePoint now, const RankAbsence& absence);
+  bool has_slurm_job_ended_normally() const { return has_slurm_job_ended_normally_; }
 
  private:
   Duration timeout_;
   bool has_slurm_response_ = false;
+  bool has_slurm_job_ended_normally_ = false;
   std::string start_time_;
   std::optional<TimePoint> node_silence_time_;
   std::optional<TimePoint> slurm_silence_time_;

@@ -9,6 +9,7 @@
 #include "tgfs/stacks/group_selection.h"
 #include "tgfs/stacks/job_monitor.h"
 #include "tgfs/stacks/nccl_ranks.h"
+#include "tgfs/stacks/rank_group.h"
 #include "tgfs/stacks/render.h"
 #include "tgfs/stacks/sampling.h"
 #include "tgfs/stacks/stacks_command.h"
@@ -64,8 +65,9 @@ class Watcher {
       const Result<bool> has_ended = check_end(*may_have_ranks || !listing->is_complete);
       if (!has_ended) return forward_error(has_ended);
       if (!*has_ended) continue;
-      const bool has_failed = crashes_.has_last_job_failed();
-      return handle_crash().value_or(has_failed ? ExitStatus::kCrashed : ExitStatus::kComplete);
+      const std::optional<WatchOutcome> outcome = crashes_.get_outcome();
+      if (const auto status = handle_crash()) return *status;
+      if (outcome) return conclude_watch(*outcome);
     }
   }
 
@@ -94,6 +96,13 @@ class Watcher {
     if (!report) return std::nullopt;
     save_report(*report);
     return ExitStatus::kCrashed;
+  }
+
+  Result<ExitStatus> conclude_watch(const WatchOutcome& outcome) const {
+    const Result<bool> has_failed = outcome.has_failed(end_detector_.has_slurm_job_ended_normally());
+    if (const std::string gaps = outcome.describe_gaps(); has_failed && !gaps.empty())
+      print_diagnostic("some exit statuses are unknown: " + gaps);
+    return has_failed.map([](bool value) { return value ? ExitStatus::kCrashed : ExitStatus::kComplete; });
   }
 
   // A step that only awaits a signal may be a placeholder that the batch script will end.

@@ -49,13 +49,14 @@ bool is_related_group(client::Session& session, const std::string& job, const st
 
 SlurmRun query_slurm_run(const std::string& job) {
   using enum SlurmRun::State;
-  static const re2::LazyRE2 final_state{
-      "BOOT_FAIL|CANCELLED|COMPLETED|DEADLINE|FAILED|NODE_FAIL|OUT_OF_MEMORY|PREEMPTED|TIMEOUT"};
+  static const re2::LazyRE2 final_state{"CANCELLED|COMPLETED|DEADLINE|PREEMPTED|TIMEOUT"};
+  static const re2::LazyRE2 failed_state{"BOOT_FAIL|FAILED|NODE_FAIL|OUT_OF_MEMORY"};
   const Result<RunningJob> run = query_slurm_job(job, kStateQueryTimeout);
   if (run) return {job, kRunning, run->start_time};
   const auto state = run.error().code == EINVAL ? query_job_state(job) : forward_error(run);
   if (!state) return {job, state.error().code == ENOENT ? kEnded : kUnknown};
   if (RE2::FullMatch(*state, *final_state)) return {job, kEnded};
+  if (RE2::FullMatch(*state, *failed_state)) return {.job = job, .state = kEnded, .has_failed = true};
   if (*state == "PENDING" || *state == "SPECIAL_EXIT" || *state == "EXPEDITING" ||
       state->starts_with("REQUEUE"))
     return {job, kPending};

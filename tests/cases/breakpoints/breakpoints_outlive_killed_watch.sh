@@ -2,6 +2,7 @@
 # `watch --crash` is killed together with its cleanup process, as by the end of its cgroup or host. A rank that aborts
 # 15 s later must die, and not be held for a minute without a watch.
 . "$CASE_COMMON"
+. "${CASE_COMMON%/*}/watch_state.sh"
 trigger=1
 ulimit -c 0
 compile_c program -g << 'END'
@@ -13,7 +14,7 @@ start_job 1 ./program
 start_session
 tgfs watch --crash job > watch.log 2>&1 &
 watch_pid=$!
-sleep 3
+wait_until has_breakpoints 1
 if ((trigger)); then
   kill -STOP "$watch_pid"
   for pid in $(cat "/proc/$watch_pid"/task/*/children); do kill -KILL "$pid"; done

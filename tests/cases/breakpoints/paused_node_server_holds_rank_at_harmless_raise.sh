@@ -2,6 +2,7 @@
 # Under `watch --crash`, a healthy rank calls raise(SIGUSR1), which it handles, while the node server is paused. Only a
 # crash is held, and a paused node server keeps no thread stopped, so the rank must go on.
 . "$CASE_COMMON"
+. "${CASE_COMMON%/*}/watch_state.sh"
 trigger=1
 compile_c program -g << 'END'
 #include <fcntl.h>
@@ -20,7 +21,7 @@ start_job 1 ./program
 start_session
 node_server_pid=$(get_daemon_pid login)
 tgfs watch --crash job > watch.log 2>&1 &
-sleep 3
+wait_until has_breakpoints 1
 if ((trigger)); then kill -STOP "$node_server_pid"; fi
 touch may_raise
 poll_until 15 test -e has_continued || fail_case "15 s after the raise, the rank has the state $(get_states "${rank_pids[0]}")"

@@ -4,6 +4,7 @@
 # minute although nobody watches. With trigger=0 the network stays, and SIGTERM ends `watch`.
 trigger=1
 . "$CASE_COMMON"
+. "${CASE_COMMON%/*}/watch_state.sh"
 compile_c program -g <<< 'int main(void) { while (access("should_abort", 0)) usleep(50000); abort(); }'
 start_job 1 ./program
 start_session
@@ -17,7 +18,7 @@ END
 chmod +x client_ssh
 TGFS_SSH_COMMAND=$PWD/client_ssh tgfs --connect ssh://login watch job --crash --after 20s &
 watch_pid=$!
-sleep 3
+wait_until has_breakpoints 1
 if ((trigger)); then
   touch offline
   kill -KILL "$(< ssh_pid)"

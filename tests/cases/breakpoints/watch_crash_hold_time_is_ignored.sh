@@ -1,6 +1,7 @@
 #!/bin/bash
 # `watch --crash --hold 2s` releases the crashed rank after 2 s. The rank must then die.
 . "$CASE_COMMON"
+. "${CASE_COMMON%/*}/watch_state.sh"
 trigger=1
 ulimit -c 0
 compile_c program -g << 'END'
@@ -12,7 +13,7 @@ options=()
 if ((trigger)); then options=(--hold 2s); fi
 start_job 1 ./program
 start_session
-(sleep 2; touch may_crash) &
+(wait_until has_breakpoints 1; touch may_crash) &
 run_tgfs watch --crash "${options[@]}" job
 expect_status 6
 expect_output 'while it was held'

@@ -2,6 +2,7 @@
 # Two threads of a rank call abort at once, as those of an OpenMP loop do. `watch --crash` saves its report, releases
 # the rank and exits with 6. The rank must then die, and not stay stopped until a lease of 60 s expires.
 . "$CASE_COMMON"
+. "${CASE_COMMON%/*}/watch_state.sh"
 trigger=1
 ulimit -c 0
 compile_c program -g -O1 -DCRASHING_THREAD_COUNT=$((trigger ? 2 : 1)) << 'END'
@@ -30,7 +31,7 @@ for attempt in 1 2 3 4 5; do
   rm -f may_crash
   start_job 1 ./program
   wait_until tgfs read "jobs/$job_name/0/status" > /dev/null
-  (sleep 2; touch may_crash) &
+  (wait_until has_breakpoints 1; touch may_crash) &
   run_tgfs watch --crash "$job_name"
   expect_status 6
   expect_output 'while it was held'

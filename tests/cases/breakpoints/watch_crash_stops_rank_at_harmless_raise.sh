@@ -2,6 +2,7 @@
 # A healthy rank calls raise(SIGUSR1), which it handles, while another thread is in a blocking write of 1 MiB. `watch
 # --crash` holds only an abort, MPI_Abort or a fatal signal, so the write must return its full count.
 . "$CASE_COMMON"
+. "${CASE_COMMON%/*}/watch_state.sh"
 trigger=1
 compile_c program -g << 'END'
 #include <pthread.h>
@@ -31,7 +32,7 @@ options=()
 if ((trigger)); then options=(--crash); fi
 start_job 1 ./program > program.log
 start_session
-(sleep 2; touch may_raise) &
+(wait_until has_monitored_ranks 1; ((!trigger)) || wait_until has_breakpoints 1; touch may_raise) &
 run_tgfs watch "${options[@]}" job
 expect_status 0
 expect_equal 'output of the rank' 'write returned 1048576' "$(< program.log)"

@@ -1,11 +1,11 @@
 #!/bin/bash
 # `watch` names the first rank that is killed, unless SIGTERM came first. A job is canceled: rank 0 on node1 ends with
-# SIGTERM, and 300 ms later rank 1 on node2 with SIGKILL. The real-time clock of node2 is 1 s behind. `watch` compares
-# the timestamps of the two hosts, although it has received the first exit before the second one happened. It blames
-# rank 1, and exits with 6.
+# SIGTERM, and once `watch` has printed that, rank 1 on node2 with SIGKILL. The real-time clock of node2 is 100 s behind,
+# so a comparison of the two hosts' timestamps would blame rank 1.
 # user: root
 # packages: libfaketime
 . "$CASE_COMMON"
+. "${CASE_COMMON%/*}/watch_state.sh"
 trigger=1
 
 # libfaketime would also shift the monotonic timers of tgfsd.
@@ -36,9 +36,15 @@ start_host() {
 (umask 077; python3 -c 'import os; print(os.urandom(32).hex())' > key)
 tgfsd --role front_end --listen 127.0.0.1:7000 --key-file key --detach
 start_host node1 +0 0
-start_host node2 "-$trigger" 1
+start_host node2 "-$((100 * trigger))" 1
 
-(sleep 3; echo TERM > signal.0; sleep 0.3; echo KILL > signal.1) &
-run_tgfs watch job
+tgfs watch job > watch.log 2>&1 &
+watch_pid=$!
+wait_until has_monitored_ranks 2
+echo TERM > signal.0
+wait_until grep -q SIGTERM watch.log
+echo KILL > signal.1
+wait "$watch_pid" || exit_status=$?
+output=$(< watch.log)
 expect_status 0
 expect_output 'rank 0 was killed by SIGTERM'

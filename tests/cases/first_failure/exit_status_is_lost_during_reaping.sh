@@ -2,6 +2,7 @@
 # The launcher reaps each rank as soon as it has exited with status 7. From Linux 6.15 on, `events` has every exit
 # status; without it, `watch` misses the failure and exits with 0. In the control, the launcher reaps at the end.
 . "$CASE_COMMON"
+. "${CASE_COMMON%/*}/watch_state.sh"
 trigger=1
 [[ $(printf '%s\n' 6.15 "$(uname -r)" | sort -V | head -1) == 6.15 ]] || exit 0
 compile_c launcher -DTRIGGER="$trigger" << 'END'
@@ -30,7 +31,7 @@ for attempt in {1..20}; do
   rm -f may_exit may_reap
   ./launcher "job$attempt" &
   wait_until tgfs read "jobs/job$attempt/@0-99/status" > /dev/null 2>&1
-  (sleep 0.4; touch may_exit) &
+  (wait_until has_monitored_ranks 100; touch may_exit) &
   tgfs events "job$attempt" > events.log || true
   touch may_reap
   output=$(< events.log)

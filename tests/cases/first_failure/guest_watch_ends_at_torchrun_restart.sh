@@ -4,6 +4,7 @@
 # exits with 0 while the job goes on. With trigger=0 the owner watches.
 trigger=1
 . "$CASE_COMMON"
+. "${CASE_COMMON%/*}/watch_state.sh"
 cat > torchrun << 'END'
 import os, subprocess, sys, time
 for attempt in range(2):
@@ -28,7 +29,7 @@ expect_status 0
 options=()
 if ((trigger)); then options=(--connect guest.tgfs); fi
 (status=0; tgfs "${options[@]}" watch "$job" --after 1m || status=$?; echo "$status" > watch_status) &
-sleep 3
+wait_until has_monitored_ranks 2
 touch restart
 sleep 20
 has_job || fail_case "setup: the job has not restarted"

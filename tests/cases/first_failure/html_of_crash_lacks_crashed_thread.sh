@@ -3,6 +3,7 @@
 # thread's stack, and the report shows it in HTML as it does in text, instead of only the idle main thread below the
 # crash's heading. With trigger=0 the main thread faults.
 . "$CASE_COMMON"
+. "${CASE_COMMON%/*}/watch_state.sh"
 trigger=1
 compile_c solver -g -O1 -fno-inline -DUSES_THREAD=$trigger << 'EOF'
 #include <pthread.h>
@@ -23,7 +24,7 @@ int main(void) {
 EOF
 start_job 2 "LD_PRELOAD=${TGFS_LIBRARY%/*}/libtgfs-crash.so" ./solver
 start_session
-(sleep 4; touch should_fail) &
+(wait_until has_breakpoints 2; touch should_fail) &
 run_tgfs watch --crash
 expect_status 6
 run_tgfs stacks --load tgfs-report.json

@@ -4,6 +4,7 @@
 # The order of the exits varies, so the job runs three times. With trigger=0 the library is Open MPI.
 # packages: libmpich-dev libopenmpi-dev mpich openmpi-bin
 . "$CASE_COMMON"
+. "${CASE_COMMON%/*}/watch_state.sh"
 trigger=1
 library=openmpi
 ((trigger == 0)) || library=mpich
@@ -28,7 +29,7 @@ for run_index in 1 2 3; do
   mpiexec.$library -n 6 ./solver > "log.$run_index" 2>&1 &
   launcher_pid=$!
   wait_until has_lines 6 "log.$run_index"
-  (sleep 3; touch should_fail) &
+  (wait_until has_monitored_ranks 6; touch should_fail) &
   run_tgfs watch --after 30s
   wait $launcher_pid || true
   expect_status 6

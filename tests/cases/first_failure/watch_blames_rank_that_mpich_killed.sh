@@ -3,6 +3,7 @@
 # No daemon has a fault. `watch` must name rank 3 as the first failure, and not a rank that the launcher killed.
 # packages: mpich libmpich-dev
 . "$CASE_COMMON"
+. "${CASE_COMMON%/*}/watch_state.sh"
 trigger=1
 ulimit -c 0
 CC=mpicc.mpich compile_c program -g << 'END'
@@ -32,7 +33,7 @@ for attempt in {1..12}; do
   mpiexec.mpich "${options[@]}" -n 4 ./program > /dev/null 2>&1 &
   launcher_pid=$!
   wait_until test -e ready
-  (sleep 1.5; touch may_crash; sleep 0.5; kill "$launcher_pid" 2> /dev/null || true) &
+  (wait_until has_monitored_ranks 4; touch may_crash; sleep 0.5; kill "$launcher_pid" 2> /dev/null || true) &
   run_tgfs watch
   expect_status 6
   has_output 'rank 3 .*SIGSEGV' || failures+=("$output;")

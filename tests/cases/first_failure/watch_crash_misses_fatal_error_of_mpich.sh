@@ -4,6 +4,7 @@
 # present a healthy rank that Hydra killed afterwards as the crash. With trigger=0 rank 2 calls MPI_Abort itself.
 # packages: libmpich-dev mpich
 . "$CASE_COMMON"
+. "${CASE_COMMON%/*}/watch_state.sh"
 trigger=1
 CC=mpicc.mpich compile_c solver -g -O1 -fno-inline -DIS_TRUNCATED=$trigger << 'EOF'
 #include <mpi.h>
@@ -35,7 +36,7 @@ for run_index in 1 2; do
   mpiexec.mpich -n 6 ./solver > "log.$run_index" 2>&1 &
   launcher_pid=$!
   wait_until has_lines 6 "log.$run_index"
-  (sleep 4; touch should_fail) &
+  (wait_until has_breakpoints 3; touch should_fail) &
   run_tgfs watch --crash --after 30s
   wait $launcher_pid || true
   grep -v ready "log.$run_index" | head -3

@@ -4,6 +4,7 @@
 # trigger=0 the program is built with -fno-backtrace, so gfortran does not replace the preloaded handler.
 # packages: gfortran libopenmpi-dev openmpi-bin
 . "$CASE_COMMON"
+. "${CASE_COMMON%/*}/watch_state.sh"
 trigger=1
 cat > ocean.f90 << 'EOF'
 program ocean
@@ -37,7 +38,7 @@ ulimit -s 8192
 start_session
 mpirun.openmpi -n 3 -x "LD_PRELOAD=${TGFS_LIBRARY%/*}/libtgfs-crash.so" ./ocean > log 2>&1 &
 wait_until has_lines 3 log
-(sleep 4; touch should_refine) &
+(wait_until has_breakpoints 3; touch should_refine) &
 run_tgfs watch --crash --after 30s
 expect_status 6
 expect_output '^rank 2 .*SIGSEGV'

@@ -2,8 +2,8 @@
 # A job's node server is killed, rank 1 aborts, and the node server is started again. The other ranks then exit with 0.
 # `watch` has a gap in which a rank disappeared, so it names that rank and does not exit with 0.
 # With trigger=0 the node server keeps running.
-# expected_failure: strict
 . "$CASE_COMMON"
+. "${CASE_COMMON%/*}/watch_state.sh"
 export TGFS_NO_RESTART=1
 trigger=1
 compile_c program << 'EOF'
@@ -19,7 +19,7 @@ start_session
 start_job 3 ./program
 wait_until tgfs read jobs/job/@0-2/status > /dev/null 2>&1
 (
-  sleep 3
+  wait_until has_monitored_ranks 3
   if ((trigger)); then kill_daemon login; fi
   touch may_abort
   wait_until test ! -e "/proc/${rank_pids[1]}"
@@ -28,5 +28,5 @@ wait_until tgfs read jobs/job/@0-2/status > /dev/null 2>&1
   touch may_exit
 ) &
 run_tgfs watch job
-check_known_issue expect_status '[16]'
+expect_status '[16]'
 expect_output 'rank 1'

@@ -5,6 +5,7 @@
 # missed, and the watch exits with 0, as for a job that has succeeded. With trigger=0 the client opens 100.
 trigger=1
 . "$CASE_COMMON"
+. "${CASE_COMMON%/*}/watch_state.sh"
 compile_c program << 'END'
 #include <unistd.h>
 int main(void) { while (access("job_has_failed", F_OK)) usleep(20000); }
@@ -13,7 +14,7 @@ start_job 4 ./program
 start_session
 tgfs watch job > watch.txt 2>&1 &
 watch_pid=$!
-sleep 3
+wait_until has_monitored_ranks 4
 descriptor_count=100
 if ((trigger)); then descriptor_count=20000; fi
 run_command python3 - "$descriptor_count" << 'END'

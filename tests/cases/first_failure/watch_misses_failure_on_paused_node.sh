@@ -3,6 +3,7 @@
 # and then rank 1 on n2 exits with 3. `events` keeps that exit, so `watch` must name rank 1 and exit with 6.
 # user: root
 . "$CASE_COMMON"
+. "${CASE_COMMON%/*}/watch_state.sh"
 trigger=1
 compile_c program << 'END'
 #include <stdlib.h>
@@ -22,7 +23,7 @@ start_node n1 0 0
 start_node n2 1 3
 wait_until tgfs read jobs/job/@0-1/status > /dev/null 2>&1
 (
-  sleep 3
+  wait_until has_monitored_ranks 2
   if ((trigger)); then signal_node n2 STOP; fi
   touch may_exit.0
   sleep 10

@@ -4,6 +4,7 @@
 # statement is `stop 1`.
 # packages: gfortran libopenmpi-dev openmpi-bin
 . "$CASE_COMMON"
+. "${CASE_COMMON%/*}/watch_state.sh"
 trigger=1
 stop_code=1
 ((trigger == 0)) || stop_code="'negative density'"
@@ -29,7 +30,7 @@ start_session
 mpirun.openmpi -n 3 ./solver > log 2>&1 &
 launcher_pid=$!
 wait_until has_lines 3 log
-(sleep 3; touch should_fail) &
+(wait_until has_monitored_ranks 3; touch should_fail) &
 run_tgfs watch
 if wait $launcher_pid; then fail_case 'setup: expected mpirun to fail'; fi
 expect_output '[Rr]ank 2 '

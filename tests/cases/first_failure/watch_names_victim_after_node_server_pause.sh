@@ -3,6 +3,7 @@
 # with SIGTERM in the second. The node server is paused for 1 s around that time. `watch` must name rank 3 and exit with
 # 6, or say that the order is unknown: a paused daemon cannot make a result wrong.
 . "$CASE_COMMON"
+. "${CASE_COMMON%/*}/watch_state.sh"
 trigger=1
 cat > launcher.py << 'END'
 import os, signal, sys, time
@@ -26,7 +27,7 @@ for signal_name in SIGKILL SIGTERM; do
   python3 launcher.py "job$signal_name" "$signal_name" &
   wait_until tgfs read "jobs/job$signal_name/@0-3/status" > /dev/null 2>&1
   (
-    sleep 3
+    wait_until has_monitored_ranks 4
     if ((trigger)); then kill -STOP "$node_server_pid"; fi
     touch "job$signal_name.may_fail"
     sleep 1

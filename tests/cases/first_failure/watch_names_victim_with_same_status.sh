@@ -2,8 +2,8 @@
 # While the node server is paused for 2 s, rank 2 exits with 1. Half a second later the other ranks, which have lost
 # their peer, exit with 1 too, as Python does after any exception. The node server notices all exits together, so
 # `watch` calls no other rank the first. With trigger=0 the node server is not paused.
-# expected_failure: strict
 . "$CASE_COMMON"
+. "${CASE_COMMON%/*}/watch_state.sh"
 trigger=1
 compile_c program << 'EOF'
 #include <stdlib.h>
@@ -19,7 +19,7 @@ start_job 4 ./program
 wait_until tgfs read jobs/job/@0-3/status > /dev/null 2>&1
 node_pid=$(get_daemon_pid login)
 (
-  sleep 3
+  wait_until has_monitored_ranks 4
   if ((trigger)); then kill -STOP "$node_pid"; fi
   touch may_fail
   sleep 2
@@ -27,4 +27,4 @@ node_pid=$(get_daemon_pid login)
 ) &
 run_tgfs watch job
 expect_status 6
-check_known_issue reject_output 'rank [013] .*as the first'
+reject_output 'rank [013] .*as the first'

@@ -5,6 +5,7 @@
 # packages: libopenmpi-dev openmpi-bin
 # expected_failure: strict
 . "$CASE_COMMON"
+. "${CASE_COMMON%/*}/watch_state.sh"
 trigger=1
 CC=mpicc.openmpi compile_c solver -g -O2 -DHAS_HANDLER=$trigger << 'EOF'
 #include <mpi.h>
@@ -26,6 +27,6 @@ start_session
 mpirun.openmpi -n 3 ./solver > log 2>&1 &
 launcher_pid=$!
 wait_until has_lines 3 log
-(sleep 3; kill -TERM $launcher_pid) &
+(wait_until has_monitored_ranks 3; kill -TERM $launcher_pid) &
 run_tgfs watch
 check_known_issue expect_status 0

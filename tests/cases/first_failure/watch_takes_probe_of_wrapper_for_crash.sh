@@ -3,7 +3,6 @@
 # exits with 1, and the job succeeds. `tgfs watch --crash` names no failure and exits with 0, when the job has ended.
 # With trigger=0 the probe finds a checkpoint and exits with 0.
 # packages: libopenmpi-dev openmpi-bin
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 CC=mpicc.openmpi compile_c solver -g -O2 -lm << 'EOF'
@@ -35,5 +34,5 @@ launcher_pid=$!
 wait_until has_lines 2 log
 run_tgfs watch --crash
 wait $launcher_pid
-check_known_issue expect_status 0
-check_known_issue reject_output 'exited with status'
+expect_status 0
+reject_output 'exited with status'

@@ -1,6 +1,7 @@
 """`tgfs watch` and `tgfs events` beside jobs that fail."""
 
 import contextlib
+import glob
 import json
 import os
 import signal
@@ -26,13 +27,18 @@ def run_tool(session, *arguments):
     ) as process:
         try:
             yield process
+        except BaseException:
+            print(f"exit status of {arguments[0]}: {process.poll()}")
+            process.kill()
+            print("" if process.stdout.closed else process.communicate(timeout=60)[0])
+            raise
         finally:
             process.kill()
 
 
 def count_descriptors(process, kind):
     count = 0
-    for path in Path(f"/proc/{process.pid}/fd").iterdir():
+    for path in glob.glob(f"/proc/{process.pid}/fd/*"):
         with contextlib.suppress(OSError):
             count += kind in os.readlink(path)
     return count
@@ -45,18 +51,23 @@ def wait_until_monitored(session, rank_count):
     return node
 
 
+def list_holders(node):
+    with contextlib.suppress(psutil.Error):
+        return [child for child in node.children() if child.name() == "tgfs-leases"]
+    return []
+
+
 def count_breakpoints(node):
-    """Each address has a mapping for each thread."""
-    with contextlib.suppress(psutil.Error, OSError):
-        helpers = [child for child in node.children() if child.name() == "tgfs-leases"]
-        return sum(Path(f"/proc/{helper.pid}/maps").read_text().count("perf_event") for helper in helpers)
-    return 0
+    """Each address has a descriptor for each thread."""
+    return sum(count_descriptors(holder, "perf_event") for holder in list_holders(node))
 
 
 def wait_until_armed(session, pids, address_count=1):
     node = wait_until_monitored(session, len(pids))
     thread_count = sum(psutil.Process(pid).num_threads() for pid in pids)
     wait_until(lambda: count_breakpoints(node) >= thread_count * address_count, "the breakpoints")
+    # The holder enables them before it sleeps.
+    wait_until(lambda: all(holder.status() == psutil.STATUS_SLEEPING for holder in list_holders(node)))
     return node
 
 
@@ -142,12 +153,13 @@ def test_terminated_watch_clears_its_breakpoints(session, tmp_path):
 @run_in_pid_namespace
 def test_killed_watch_leaves_no_breakpoints(session, tmp_path, selects_pids):
     session.start(mount=False)
-    with run_stepping_job(tmp_path, "steps", 1) as (rank,):
+    with run_stepping_job(tmp_path, "" if selects_pids else "steps", 1) as (rank,):
         options = ["--pids", rank.pid] if selects_pids else []
         with run_tool(session, "watch", "--crash", "-o", tmp_path / "report.json", *options) as watch:
             node = wait_until_armed(session, [rank.pid])
             watch.kill()
             watch.communicate(timeout=60)  # The cleanup process has the pipe too.
+        assert watch.returncode == -signal.SIGKILL
         assert count_breakpoints(node) == 0
         send_line(rank, "abort")
         assert rank.wait(timeout=30) == -signal.SIGABRT
@@ -197,3 +209,27 @@ def test_plain_watch_and_events_name_the_first_failure(session, tmp_path, ending
         output = watch.communicate(timeout=60)[0]
     assert (watch.returncode, events.returncode) == (status, 0)
     assert output.startswith("tgfs: steps: rank 1 ") and message in output
+
+
+@pytest.mark.parametrize(
+    ("signals", "status", "message"),
+    [
+        ((signal.SIGTERM, signal.SIGKILL), 0, "rank 1 was killed by SIGTERM\n"),
+        ((signal.SIGKILL, signal.SIGTERM), EXIT_CRASHED, " was killed by SIGKILL\n"),
+    ],
+)
+@run_in_pid_namespace
+def test_exits_during_a_pause_of_the_node_server_keep_their_order(
+    session, tmp_path, signals, status, message
+):
+    session.start(mount=False)
+    with run_stepping_job(tmp_path, "steps", 2) as ranks, run_tool(session, "watch") as watch:
+        node = wait_until_monitored(session, 2)
+        node.suspend()
+        for rank, signal_number in zip(reversed(ranks), signals, strict=True):
+            rank.send_signal(signal_number)
+            os.waitid(os.P_PID, rank.pid, os.WEXITED | os.WNOWAIT)
+        node.resume()
+        output = watch.communicate(timeout=60)[0]
+    assert watch.returncode == status, output
+    assert output.startswith("tgfs: steps: rank 1 ") and output.endswith(message)

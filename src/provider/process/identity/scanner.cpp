@@ -113,7 +113,12 @@ std::optional<RankIdentity> ProcessScanner::find_rank(const Process& process) {
   if (!has_process()) return std::nullopt;
   for (const auto& [name, job] : snapshot->jobs) {
     for (const auto& [rank, pid] : job.rank_pids) {
-      if (pid == process.get_pid()) return RankIdentity{name, rank, job.slurm_job};
+      if (pid != process.get_pid()) continue;
+      const auto memory = job.memory.find(rank);
+      const bool is_command =
+          memory != job.memory.end() && memory->second.root_key != process.get_key() &&
+          classify_rank_evidence(snapshot->tree, *snapshot->tree.find_process(pid)) == RankEvidence::kNone;
+      return RankIdentity{name, rank, job.slurm_job, is_command};
     }
   }
   return std::nullopt;

@@ -26,6 +26,7 @@ struct RankIdentity {
   std::string job_name;
   uint32_t rank = 0;
   std::string slurm_job;
+  bool is_command = false;  // It has a wrapper, and nothing shows that it is more than one of its commands.
 };
 
 // Thread-safe.

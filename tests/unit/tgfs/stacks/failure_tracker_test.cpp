@@ -2,76 +2,119 @@
 
 #include <gtest/gtest.h>
 
-#include <vector>
+#include <random>
+
+#include "tgfs/stacks/crash_report.h"
 
 namespace tgfs::stacks {
 namespace {
 
-RankEvent make_event(std::string kind, std::string detail, double time) {
-  return {.kind = std::move(kind), .detail = std::move(detail), .first_time = time};
-}
-
-std::string describe_failure(const std::vector<RankEvent>& events) {
-  FailureTracker tracker;
-  for (const RankEvent& event : events) tracker.add_event(event);
-  const auto failure = tracker.get_failure();
-  return failure ? describe_event(*failure) : "none";
-}
-
-TEST(FailureTrackerTest, SuccessStopsAndUnknownStatusesAreNoFailures) {
-  EXPECT_EQ(describe_failure({make_event("exited", "0", 1), make_event("exited", "", 1),
-                              make_event("stopped", "", 1), make_event("breakpoint", "solve", 1)}),
-            "none");
-}
-
-TEST(FailureTrackerTest, EarliestFailureCountsInAnyOrderOfArrival) {
-  EXPECT_EQ(describe_failure({make_event("killed", "SIGKILL", 3), make_event("killed", "SIGTERM", 2),
-                              make_event("exited", "1", 1)}),
-            "exited with status 1");
-}
-
-TEST(FailureTrackerTest, KillAfterATerminationIsNoFailure) {
-  EXPECT_EQ(describe_failure({make_event("killed", "SIGTERM", 1), make_event("killed", "SIGKILL", 2)}),
-            "none");
-  EXPECT_EQ(describe_failure({make_event("exited", "143", 1), make_event("exited", "1", 2)}), "none");
-}
-
-TEST(FailureTrackerTest, FaultIsAFailureEvenIfItsHostsClockIsAhead) {
-  EXPECT_EQ(describe_failure({make_event("killed", "SIGTERM", 1), make_event("killed", "SIGSEGV", 2)}),
-            "was killed by SIGSEGV");
-  EXPECT_EQ(describe_failure({make_event("killed", "SIGTERM", 1), make_event("crash", "MPI_Abort", 2)}),
-            "called MPI_Abort");
-}
-
-RankEvent make_end(const std::string& members, const std::string& detail, double time,
-                   uint64_t result_index) {
+// `host` is empty if no kernel has ordered the members.
+RankEvent make_end(const std::string& members, const std::string& detail, double time = 0,
+                   const std::string& host = "") {
   return {detail.starts_with("SIG") ? "killed" : "exited",
           detail,
           members,
           members.substr(0, 1),
           time,
-          result_index};
+          host,
+          !host.empty()};
 }
 
-RankEvent find_failure(const std::vector<RankEvent>& events) {
-  FailureTracker tracker;
+// `live_ranks` are seen alive between the two lists.
+std::string describe_failure(const std::vector<RankEvent>& events, const std::string& live_ranks = "",
+                             const std::vector<RankEvent>& later_events = {}) {
+  RankNames names;
+  FailureTracker tracker(names);
   for (const RankEvent& event : events) tracker.add_event(event);
-  return tracker.get_failure().value_or(RankEvent{.members = "none"});
+  tracker.add_live_ranks(names.parse_set(live_ranks));
+  for (const RankEvent& event : later_events) tracker.add_event(event);
+  const auto failure = tracker.get_failure();
+  return failure ? format_failure(*failure) : "none";
 }
 
-TEST(FailureTrackerTest, OnlyEvidenceOrdersTwoEnds) {
-  EXPECT_EQ(find_failure({make_end("0", "SIGTERM", 2, 1), make_end("1", "SIGKILL", 1, 2)}).members, "none");
-  EXPECT_EQ(find_failure({make_end("0-2", "SIGTERM", 1, 1), make_end("3", "1", 1.0001, 1)}).members, "3");
-  EXPECT_EQ(find_failure({make_end("1", "SIGKILL", 1, 1), make_end("3", "SIGSEGV", 2, 2)}).members, "3");
+TEST(FailureTrackerTest, SuccessStopsAndUnknownStatusesAreNoFailures) {
+  EXPECT_EQ(describe_failure(
+                {make_end("0", "0"), make_end("1", ""), {"stopped", "", "2"}, {"breakpoint", "solve", "3"}}),
+            "none");
+}
+
+TEST(FailureTrackerTest, EarliestFailureCountsInAnyOrderOfArrival) {
+  EXPECT_EQ(describe_failure({make_end("0", "SIGKILL", 3, "a"), make_end("1", "SIGTERM", 2, "a"),
+                              make_end("2-3", "1", 1, "a")}),
+            "rank 2 on a exited with status 1, as the first of 2-3");
+}
+
+TEST(FailureTrackerTest, EndAfterATerminationIsNoFailure) {
+  EXPECT_EQ(describe_failure({make_end("1", "SIGKILL", 1.000001, "a"), make_end("0", "SIGTERM", 1, "a")}),
+            "none");
+  EXPECT_EQ(describe_failure({make_end("0", "143", 2, "a")}, "1", {make_end("1", "1", 1, "b")}), "none");
+}
+
+TEST(FailureTrackerTest, FaultIsAFailureInAnyOrder) {
+  EXPECT_EQ(describe_failure({make_end("0", "SIGTERM")}, "1", {make_end("1", "SIGSEGV")}),
+            "rank 1 was killed by SIGSEGV");
+  EXPECT_EQ(describe_failure({make_end("0", "SIGTERM")}, "1", {{"crash", "MPI_Abort", "1", "1"}}),
+            "rank 1 called MPI_Abort");
+  EXPECT_EQ(describe_failure({make_end("0", "SIGKILL")}, "1-2", {make_end("1-2", "SIGSEGV")}),
+            "rank 1 was killed by SIGSEGV, as one of 1-2");
+}
+
+TEST(FailureTrackerTest, NeitherClocksNorArrivalOrderTwoHosts) {
+  EXPECT_EQ(describe_failure({make_end("0", "SIGTERM", 1, "a")}, "2", {make_end("1", "3", 9, "b")}),
+            "rank 1 on b exited with status 3; rank 0 was killed by SIGTERM, and the order is unknown");
+  EXPECT_EQ(describe_failure({make_end("0", "1", 1, "a")}, "2", {make_end("1-2", "1", 9)}),
+            "ranks 0-1 exited with status 1; their order is unknown");
 }
 
 TEST(FailureTrackerTest, UnorderedCandidatesAreAllNamed) {
-  const RankEvent kills =
-      find_failure({make_end("1", "SIGKILL", 1, 1), make_end("2-3", "SIGKILL", 1.001, 2)});
-  EXPECT_EQ(kills.members, "1,2-3");
-  EXPECT_EQ(kills.first_member, "");
-  EXPECT_EQ(find_failure({make_end("1", "SIGKILL", 1, 1), make_end("0", "1", 1.1, 2)}).remark,
-            "rank 1 was killed by SIGKILL, and the order is unknown");
+  EXPECT_EQ(describe_failure({make_end("1", "SIGKILL", 1, "a")}, "2-3", {make_end("2-3", "SIGKILL", 2, "a")}),
+            "ranks 1-3 were killed by SIGKILL; their order is unknown");
+  EXPECT_EQ(describe_failure({make_end("1", "SIGKILL")}, "0", {make_end("0", "1")}),
+            "rank 0 exited with status 1; rank 1 was killed by SIGKILL, and the order is unknown");
+}
+
+TEST(FailureTrackerTest, SilentRanksAreCandidatesAndRemovedStatusesAreNot) {
+  RankNames names;
+  FailureTracker tracker(names);
+  tracker.add_event(make_end("0-1", "1"));
+  tracker.add_live_ranks(names.parse_set("2"));
+  tracker.remove_exit_statuses(names.parse_set("0"));
+  EXPECT_EQ(format_failure(tracker.get_failure(names.parse_set("4-7")).value()),
+            "rank 1 exited with status 1; ranks 4-7 did not answer, and may have ended first");
+  tracker.remove_exit_statuses(names.parse_set("1"));
+  EXPECT_FALSE(tracker.has_abnormal_end());
+  EXPECT_TRUE(tracker.get_late_ranks().empty());
+}
+
+// Rank R is the R-th to end. The hosts have unrelated clocks, and their events arrive with any delays.
+TEST(FailureTrackerTest, TrueFirstFailureIsAlwaysNamed) {
+  constexpr int kRankCount = 6;
+  constexpr std::array kLaterDetails{"1", "2", "SIGTERM", "SIGKILL", "0"};
+  for (uint32_t seed = 0; seed < 5000; ++seed) {
+    std::mt19937 random(seed);
+    const std::array<double, 3> offsets{10, static_cast<double>(random() % 20),
+                                        static_cast<double>(random() % 20)};
+    std::vector<RankEvent> events;
+    for (int rank = 0; rank < kRankCount; ++rank) {
+      const size_t host = random() % offsets.size();
+      events.push_back(make_end(std::to_string(rank),
+                                rank == 0 ? "1" : kLaterDetails.at(random() % kLaterDetails.size()),
+                                rank + offsets.at(host), std::string(1, static_cast<char>('a' + host))));
+    }
+    // The ranks from `end_count` on are alive after the first `early_count` arrivals.
+    const size_t end_count = 1 + random() % kRankCount;
+    const size_t early_count = 1 + random() % end_count;
+    std::shuffle(events.begin(), events.begin() + static_cast<ptrdiff_t>(end_count), random);
+    const auto middle = events.begin() + static_cast<ptrdiff_t>(early_count);
+    std::shuffle(middle, events.end(), random);
+    const std::string text = describe_failure(
+        {events.begin(), middle}, RankNames().format_set(RangeSet::from_range(end_count, kRankCount)),
+        {middle, events.end()});
+    SCOPED_TRACE(fmt::format("seed {}: {}", seed, text));
+    ASSERT_TRUE(text.find("rank 0 ") != std::string::npos || text.find("ranks 0") != std::string::npos);
+    ASSERT_TRUE(end_count > 1 || (text.starts_with("rank 0 ") && text.ends_with("status 1")));
+  }
 }
 
 }  // namespace
