@@ -37,6 +37,7 @@ int main(int argument_count, char** arguments) {
   tgfs::add_stacks_command(command_line);
   tgfs::add_diagnose_command(command_line);
   tgfs::add_watch_command(command_line);
+  tgfs::add_slurm_query_command(command_line);
   tgfs::add_gdb_command(command_line);
   tgfs::add_events_command(command_line);
   tgfs::add_profile_command(command_line);

@@ -1,4 +1,4 @@
-# shellcheck shell=bash
+# shellcheck shell=bash disable=SC2154
 # Conditions for `wait_until` that show whether `tgfs watch` or `tgfs events` has started. Source it after common.sh.
 
 # Usage: list_named_processes NAME
@@ -10,7 +10,7 @@ has_monitored_ranks() {
   for directory in $(list_named_processes tgfsd); do
     count=$((count + $(grep -ls '^Pid:.[1-9]' "$directory"/fdinfo/* | wc -l)))
   done
-  ((count >= $1)) && tgfs ls jobs > /dev/null  # The reply to the open precedes that to the listing.
+  ((count >= $1)) && "${as_user[@]}" tgfs ls jobs > /dev/null  # The reply to the open precedes that to the listing.
 }
 
 # Usage: has_breakpoints ADDRESS_COUNT. Each thread of each rank has that many. Their holder enables them before it sleeps.

@@ -22,16 +22,15 @@ std::string get_variable(const char* name, const char* default_value) {
 
 // Returns the arguments on the remote host. Its shell has read no login profile, so `tgfs` may be missing
 // from $PATH; the hosts of a cluster usually have it in the same directory.
-std::vector<std::string> build_remote_arguments(const std::string& gateway_name, std::string_view directory) {
+std::vector<std::string> build_remote_arguments(const std::vector<std::string>& words, std::string_view directory) {
   std::error_code error;
   const std::filesystem::path own_program = std::filesystem::read_symlink("/proc/self/exe", error);
   std::vector<std::string> arguments = {"/bin/sh",
                                         "-c",
                                         R"(PATH=$0:$PATH:$HOME/.local/bin; exec "$@")",
                                         own_program.parent_path(),
-                                        get_variable("TGFS_REMOTE_TGFS", "tgfs"),
-                                        "gateway",
-                                        "--name=" + gateway_name};
+                                        get_variable("TGFS_REMOTE_TGFS", "tgfs")};
+  arguments.insert(arguments.end(), words.begin(), words.end());
   consume_prefix(directory, "/~/");  // The command starts in the home directory.
   if (directory.size() > (directory.starts_with('/') ? 1 : 0))
     arguments.push_back(fmt::format("--session={}", directory));
@@ -72,6 +71,10 @@ std::string add_ssh_options(const std::string& ssh_command, LoginKind kind) {
 
 Result<std::vector<GatewayCommand>> parse_session_address(std::string_view address,
                                                           const std::string& gateway_name) {
+  return list_remote_commands(address, {"gateway", "--name=" + gateway_name});
+}
+
+Result<std::vector<GatewayCommand>> list_remote_commands(std::string_view address, const std::vector<std::string>& words) {
   std::string_view rest = address;
   if (!consume_prefix(rest, "ssh://")) {
     return make_error(EINVAL,
@@ -80,7 +83,7 @@ Result<std::vector<GatewayCommand>> parse_session_address(std::string_view addre
   }
   const size_t directory_index = std::min(rest.find('/'), rest.size());
   const std::vector<std::string> remote_arguments =
-      build_remote_arguments(gateway_name, rest.substr(directory_index));
+      build_remote_arguments(words, rest.substr(directory_index));
   std::vector<GatewayCommand> commands;
   return for_each_field(
              rest.substr(0, directory_index), ',',

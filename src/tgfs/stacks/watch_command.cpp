@@ -187,7 +187,7 @@ class Watcher {
   // A step can start and end between two searches.
   bool has_recent_step() {
     const auto duration =
-        target_.has_all_steps() ? query_time_since_step_end(target_.get_slurm_job()) : std::nullopt;
+        target_.has_all_steps() ? target_.get_slurm().query_time_since_step_end(target_.get_slurm_job()) : std::nullopt;
     return duration && tracker_.add_job_end(Clock::now(), Clock::now() - *duration);
   }
 
@@ -246,7 +246,7 @@ class Watcher {
   void record_presence() {
     end_detector_.add_presence();
     if (target_.get_slurm_job().empty() || std::exchange(has_queried_slurm_, true)) return;
-    const SlurmRun run = query_slurm_run(target_.get_slurm_job());
+    const SlurmRun run = target_.get_slurm().query_run(target_.get_slurm_job());
     end_detector_.add_slurm_run(run);
     if (run.state == SlurmRun::State::kEnded) target_.forget_slurm_job();
   }
@@ -269,7 +269,7 @@ class Watcher {
           fmt::format("nodes/@all:timeout={}:format=json/system/version", options_.timeout));
       const auto nodes = file.and_then(tools::read_report);
       absence.has_node_response = nodes && !nodes->get_members("ok").empty();
-      absence.slurm_run = query_slurm_run(target_.get_slurm_job());
+      absence.slurm_run = target_.get_slurm().query_run(target_.get_slurm_job());
     }
     return end_detector_.add_absence(Clock::now(), absence);
   }

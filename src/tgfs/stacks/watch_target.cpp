@@ -4,22 +4,13 @@
 
 #include "base/common/lines.h"
 #include "base/common/parsing.h"
-#include "tgfs/launch/launch_record.h"
-#include "tgfs/launch/scheduler_query.h"
-#include "tgfs/launch/slurm_job.h"
+#include "runtime/session/session_directory.h"
 #include "tgfs/stacks/group_selection.h"
 #include "tgfs/stacks/job_observer.h"
 #include "tgfs/stacks/job_selection.h"
 
 namespace tgfs::stacks {
 namespace {
-
-// Returns the `--slurm-job` of the session, or an empty string.
-std::string load_session_job(const std::string& session_directory) {
-  const Result<SessionDirectory> directory = SessionDirectory::open(session_directory);
-  const std::optional<LaunchPlan> plan = directory ? load_launch_record(*directory).plan : std::nullopt;
-  return plan ? plan->remote.get_slurm_job() : "";
-}
 
 bool is_started_in_allocation(const std::string& session_directory, const std::string& allocation) {
   const Result<SessionDirectory> directory = SessionDirectory::open(session_directory);
@@ -29,9 +20,9 @@ bool is_started_in_allocation(const std::string& session_directory, const std::s
 }
 
 // Returns $SLURM_JOB_ID, or an empty string if the shell has outlived that job, as under tmux.
-std::string find_allocation() {
+std::string find_allocation(const SlurmClient& slurm) {
   const char* id = std::getenv("SLURM_JOB_ID");
-  return id != nullptr && query_slurm_run(id).state != SlurmRun::State::kEnded ? id : "";
+  return id != nullptr && slurm.query_run(id).state != SlurmRun::State::kEnded ? id : "";
 }
 
 // Whether the running job `job` and `other_job` are groups of one MPI_Comm_spawn.
@@ -47,45 +38,14 @@ bool is_related_group(client::Session& session, const std::string& job, const st
 
 }  // namespace
 
-SlurmRun query_slurm_run(const std::string& job) {
-  using enum SlurmRun::State;
-  static const re2::LazyRE2 final_state{"CANCELLED|COMPLETED|DEADLINE|PREEMPTED|TIMEOUT"};
-  static const re2::LazyRE2 failed_state{"BOOT_FAIL|FAILED|NODE_FAIL|OUT_OF_MEMORY"};
-  const Result<RunningJob> run = query_slurm_job(job, kStateQueryTimeout);
-  if (run) return {job, kRunning, run->start_time};
-  const auto state = run.error().code == EINVAL ? query_job_state(job) : forward_error(run);
-  if (!state) return {job, state.error().code == ENOENT ? kEnded : kUnknown};
-  if (RE2::FullMatch(*state, *final_state)) return {job, kEnded};
-  if (RE2::FullMatch(*state, *failed_state)) return {.job = job, .state = kEnded, .has_failed = true};
-  if (*state == "PENDING" || *state == "SPECIAL_EXIT" || *state == "EXPEDITING" ||
-      state->starts_with("REQUEUE"))
-    return {job, kPending};
-  return {job, *state == "SUSPENDED" || *state == "STOPPED" ? kSuspended : kChanging};
-}
-
-std::optional<Duration> query_time_since_step_end(const std::string& job) {
-  // `tgfs up` and the other tools have steps too. A step that still runs ends at `Unknown`.
-  static const re2::LazyRE2 ended_step{R"(\d+\.\d+\|(\d+)\|(.*))"};
-  const auto lines = run_query(
-      "env SLURM_TIME_FORMAT=%s sacct",
-      {"--noheader", "--parsable2", "--jobs=" + job, "--format=JobIDRaw,End,JobName"}, kStateQueryTimeout);
-  std::optional<time_t> latest_time;
-  for (const std::string& line : lines.value_or(std::vector<std::string>())) {
-    time_t time = 0;
-    if (std::string name; RE2::FullMatch(line, *ended_step, &time, &name) && name != "tgfs")
-      latest_time = std::max(latest_time.value_or(time), time);
-  }
-  if (!latest_time) return std::nullopt;
-  // Slurm rounds down to seconds.
-  return std::chrono::seconds(std::max<time_t>(std::time(nullptr) - *latest_time - 1, 0));
-}
-
 // Other allocations on this host have the same default session directory.
 std::vector<std::string> list_launch_arguments(const std::string& session_directory, const Options& options) {
   if (!options.job.empty() || options.selects_group() || !options.launch_arguments.empty())
     return options.launch_arguments;
-  const std::string session_job = load_session_job(session_directory);
-  const std::string allocation = session_job.empty() ? "" : find_allocation();
+  if (is_remote_session(resolve_session_path(session_directory))) return {};
+  const SlurmClient slurm(session_directory);
+  const std::string session_job = slurm.query_session_job().value_or("");
+  const std::string allocation = session_job.empty() ? "" : find_allocation(slurm);
   if (allocation.empty() || allocation == session_job ||
       is_started_in_allocation(session_directory, allocation))
     return {};
@@ -97,11 +57,15 @@ WatchTarget::WatchTarget(client::Session& session, const std::string& session_di
     : session_(&session),
       argument_(options.job),
       is_group_(options.group.has_value()),
-      session_slurm_job_(load_session_job(session_directory)),
-      slurm_job_(session_slurm_job_) {
+      slurm_(session_directory) {
+  // A job's name saves a remote watch the login, since its ranks have their Slurm job.
+  const bool needs_session_job = !is_remote_session(resolve_session_path(session_directory)) || argument_.empty();
+  const std::optional<std::string> session_job = needs_session_job ? slurm_.query_session_job() : "";
+  is_session_job_unknown_ = !session_job;
+  slurm_job_ = session_slurm_job_ = session_job.value_or("");
   static const re2::LazyRE2 step_name{R"((\d+)\.\d+)"};
   if (slurm_job_.empty() && !RE2::FullMatch(argument_, *step_name, &slurm_job_) && argument_.empty())
-    slurm_job_ = find_allocation();
+    slurm_job_ = find_allocation(slurm_);
   has_all_steps_ = !slurm_job_.empty() && (argument_.empty() || argument_ == slurm_job_);
 }
 
@@ -120,6 +84,7 @@ Status WatchTarget::resolve_target(const std::set<std::string>& names) {
   job_ = std::move(*job);
   find_launcher(job_);
   if (slurm_job_.empty()) slurm_job_ = read_slurm_job(*session_, job_);
+  has_all_steps_ = is_session_job_unknown_ && !slurm_job_.empty();
   return {};
 }
 

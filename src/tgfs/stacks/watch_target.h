@@ -4,16 +4,10 @@
 #include <set>
 
 #include "tgfs/stacks/elastic_launcher.h"
-#include "tgfs/stacks/end_detector.h"
 #include "tgfs/stacks/options.h"
+#include "tgfs/stacks/slurm_client.h"
 
 namespace tgfs::stacks {
-
-SlurmRun query_slurm_run(const std::string& job);
-
-// Returns the time since the latest end of one of the job's steps. Returns nothing without such a step, or
-// without Slurm's accounting.
-std::optional<Duration> query_time_since_step_end(const std::string& job);
 
 // Returns the options of a temporary session, which are empty if the running session serves.
 std::vector<std::string> list_launch_arguments(const std::string& session_directory, const Options& options);
@@ -31,6 +25,7 @@ class WatchTarget {
   Result<Listing> list_jobs();
   // Returns the Slurm job that is the target or runs it, or an empty string.
   const std::string& get_slurm_job() const { return slurm_job_; }
+  const SlurmClient& get_slurm() const { return slurm_; }
   bool has_all_steps() const { return has_all_steps_; }
   // Returns `options` with a group of the batch scripts on the nodes, if there is one.
   std::optional<Options> select_batch_script(Options options);
@@ -50,6 +45,8 @@ class WatchTarget {
   client::Session* session_;
   std::string argument_;
   bool is_group_;
+  SlurmClient slurm_;
+  bool is_session_job_unknown_ = false;
   std::string session_slurm_job_;  // The session lists no job of another one.
   std::string slurm_job_;
   bool has_all_steps_ = false;

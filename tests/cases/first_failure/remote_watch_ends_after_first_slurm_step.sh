@@ -1,12 +1,12 @@
 #!/bin/bash
 # A session of `--slurm-job ID` is watched without a JOB, so `watch` follows all steps, and exits with 0 only when the
-# Slurm job has ended, also through `--connect ssh://`. The remote `watch` exits with 0 after the first step, and misses
+# Slurm job has ended, also through `--connect ssh://`. It does not exit after the first step, and so reports
 # the hang of the second. With trigger=0 `watch` uses the session's directory.
 # user: root
 # packages: slurm-client slurmctld slurmd
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
+. "${CASE_COMMON%/*}/watch_state.sh"
 start_slurm
 compile_slurm_task
 compile_c first_step <<< 'int main(void) { close(creat("ready", 0644)); while (access("should_exit", 0)) usleep(50000); }'
@@ -17,7 +17,12 @@ use_mock_ssh same_host
 chmod 666 contacted_hosts
 options=()
 if ((trigger)); then options=(--connect ssh://login); fi
-(sleep 3; touch should_exit) &
+(wait_until has_monitored_ranks 2; touch should_exit) &
 run_tgfs "${options[@]}" watch --after 8s
-job_state=$(squeue --noheader --format=%T)
-[[ $exit_status == [14] ]] || check_known_issue fail_case "expected exit status 4 or 1 for a job in state $job_state, got $exit_status: $output"
+expect_status 4
+
+# Only Slurm can tell the second watch that the job has ended.
+wait_until eval '! has_monitored_ranks 1'
+(wait_until has_monitored_ranks 2; scancel "$job_id") &
+run_tgfs "${options[@]}" watch --after 20s
+expect_status 0
