@@ -22,14 +22,12 @@ std::string get_variable(const char* name, const char* default_value) {
 
 // Returns the arguments on the remote host. Its shell has read no login profile, so `tgfs` may be missing
 // from $PATH; the hosts of a cluster usually have it in the same directory.
-std::vector<std::string> build_remote_arguments(const std::vector<std::string>& words, std::string_view directory) {
+std::vector<std::string> build_remote_arguments(const std::vector<std::string>& words,
+                                                std::string_view directory) {
   std::error_code error;
   const std::filesystem::path own_program = std::filesystem::read_symlink("/proc/self/exe", error);
-  std::vector<std::string> arguments = {"/bin/sh",
-                                        "-c",
-                                        R"(PATH=$0:$PATH:$HOME/.local/bin; exec "$@")",
-                                        own_program.parent_path(),
-                                        get_variable("TGFS_REMOTE_TGFS", "tgfs")};
+  std::vector<std::string> arguments = {"/bin/sh", "-c", R"(PATH=$0:$PATH:$HOME/.local/bin; exec "$@")",
+                                        own_program.parent_path(), get_variable("TGFS_REMOTE_TGFS", "tgfs")};
   arguments.insert(arguments.end(), words.begin(), words.end());
   consume_prefix(directory, "/~/");  // The command starts in the home directory.
   if (directory.size() > (directory.starts_with('/') ? 1 : 0))
@@ -74,7 +72,8 @@ Result<std::vector<GatewayCommand>> parse_session_address(std::string_view addre
   return list_remote_commands(address, {"gateway", "--name=" + gateway_name});
 }
 
-Result<std::vector<GatewayCommand>> list_remote_commands(std::string_view address, const std::vector<std::string>& words) {
+Result<std::vector<GatewayCommand>> list_remote_commands(std::string_view address,
+                                                         const std::vector<std::string>& words) {
   std::string_view rest = address;
   if (!consume_prefix(rest, "ssh://")) {
     return make_error(EINVAL,

@@ -29,6 +29,7 @@ std::string add_ssh_options(const std::string& ssh_command, LoginKind kind);
 Result<std::vector<GatewayCommand>> parse_session_address(std::string_view address,
                                                           const std::string& gateway_name);
 // The same for another command of `tgfs` than `gateway`. `words` are its name and arguments.
-Result<std::vector<GatewayCommand>> list_remote_commands(std::string_view address, const std::vector<std::string>& words);
+Result<std::vector<GatewayCommand>> list_remote_commands(std::string_view address,
+                                                         const std::vector<std::string>& words);
 
 }  // namespace tgfs::remote

@@ -20,8 +20,7 @@ Result<RankStates> ExitReader::refresh_ranks() {
   }
   has_opened_group_ = true;
   read_states();
-  exited_ranks_ -= states->live_ranks;
-  subscriptions_.push_back({std::move(*group), states->live_ranks});
+  subscriptions_.push_back({std::move(*group), states->live_ranks, states->command_ranks, states->program_ranks});
   return states;
 }
 
@@ -35,6 +34,8 @@ Status ExitReader::read_events() {
 void ExitReader::read_states() {
   for (Subscription& subscription : subscriptions_) {
     subscription.states = subscription.group->read_states().value_or(RankStates());
+    subscription.command_ranks |= subscription.states.command_ranks;
+    subscription.program_ranks |= subscription.states.program_ranks;
     subscription.unreachable_ranks -= subscription.states.live_ranks | subscription.states.exited_ranks;
   }
 }
@@ -55,11 +56,15 @@ Result<bool> ExitReader::read_batch(Subscription& subscription) {
   if (!batch && is_transient_failure(batch.error().code)) return forward_error(batch);
   if (!batch) {
     // After ESRCH, every member's exit has been delivered.
+    if (batch.error().code != ESRCH) exited_ranks_ -= pending_ranks;
     (batch.error().code == ESRCH ? absent_ranks_ : known_ranks_) |= std::exchange(pending_ranks, {});
     return false;
   }
   known_ranks_ |= batch->members;
-  if (!std::exchange(subscription.has_batch, true)) pending_ranks |= batch->members;
+  if (!std::exchange(subscription.has_batch, true)) {
+    pending_ranks |= batch->members;
+    exited_ranks_ -= batch->members;
+  }
   absent_ranks_ |= pending_ranks - batch->members;
   for (const RankEvent& event : batch->events) {
     const RangeSet ranks = names_.parse_set(event.members);
@@ -69,7 +74,7 @@ Result<bool> ExitReader::read_batch(Subscription& subscription) {
       exited_ranks_ |= ranks;
       pending_ranks -= ranks;
     }
-    on_event_(event);
+    on_event_(event, subscription.command_ranks - subscription.program_ranks);
   }
   exited_ranks_ -= (pending_ranks & batch->members) - batch->ok_ranks - batch->unreachable_ranks;
   pending_ranks = pending_ranks & (batch->ok_ranks | batch->unreachable_ranks);

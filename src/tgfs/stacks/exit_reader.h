@@ -12,7 +12,8 @@ namespace tgfs::stacks {
 class ExitReader {
  public:
   using GroupOpener = std::function<Result<std::unique_ptr<RankGroup>>()>;
-  using EventHandler = std::function<void(const RankEvent&)>;
+  // The group of the event has shown `command_ranks` as commands, and never as programs.
+  using EventHandler = std::function<void(const RankEvent&, const RangeSet& command_ranks)>;
 
   // `names` outlives it. An exit can be delivered twice.
   ExitReader(RankNames& names, GroupOpener open_group, EventHandler on_event)
@@ -43,6 +44,8 @@ class ExitReader {
   struct Subscription {
     std::unique_ptr<RankGroup> group;
     RangeSet pending_ranks;
+    RangeSet command_ranks;
+    RangeSet program_ranks;
     RangeSet unreachable_ranks;
     RankStates states;       // Of the last read, or empty if that has failed.
     bool has_batch = false;  // Until then, `pending_ranks` are those of the earlier open of `status`.

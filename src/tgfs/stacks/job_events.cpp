@@ -22,6 +22,8 @@ constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kFailureDelay = 300ms;
 // Between two commands of a script. The orphan of a rank looks like its script, and may never exit.
 constexpr Duration kMaxCommandDelay = 30s;
+// A rank can be absent for other causes at the moment in which its script starts a command.
+constexpr int kMinAbsenceCount = 4;
 // A shell reports a signal as this plus its number.
 constexpr uint32_t kMinSignalStatus = 128;
 
@@ -42,8 +44,8 @@ RunResult JobEvents::run() {
     std::this_thread::sleep_for(kRetryInterval);
   for (decide_failure(); !is_finished() && publish_result(); decide_failure()) {
     const RangeSet lost_ranks = reader_.get_lost_ranks();
-    if (reader_.get_pending_ranks().empty()) {
-      std::this_thread::sleep_until(std::min(refresh_time_, Clock::now() + kShortRefreshInterval));
+    if (reader_.get_pending_ranks().empty() || is_polling_script()) {
+      std::this_thread::sleep_for(is_polling_script() ? kRetryInterval : kShortRefreshInterval);
       refresh_ranks();
       continue;
     }
@@ -70,6 +72,8 @@ RunResult JobEvents::run() {
 
 bool JobEvents::refresh_ranks() {
   const RangeSet exited_ranks = reader_.get_exited_ranks();
+  // The listing may still have the process whose exit this call delivers.
+  const RangeSet failed_command_ranks = failed_command_ranks_;
   const bool was_terminated =
       has_printed_termination_ && reader_.get_pending_ranks() == reader_.get_unreachable_ranks();
   const Result<RankStates> states = reader_.refresh_ranks();
@@ -77,32 +81,36 @@ bool JobEvents::refresh_ranks() {
   reader_.read_found_exits();
   if (states) {
     listed_states_ = *states;
-    command_ranks_ = (command_ranks_ - states->live_ranks) | states->command_ranks;
     has_restarted_ |= was_terminated && !(states->live_ranks & exited_ranks).empty();
-    const RangeSet program_ranks = (states->live_ranks - states->command_ranks) & failed_command_ranks_;
+    const RangeSet program_ranks = states->program_ranks & failed_command_ranks;
     tracker_.remove_exit_statuses(program_ranks);
     failed_command_ranks_ -= program_ranks;
   } else if (!is_transient_failure(listing_error_code_)) {
     listed_states_ = {.has_remainder = describes_remainder(states.error().message)};
   }
-  if (states && !states->live_ranks.empty() && !has_reported_)
+  if (states && !states->live_ranks.empty() && !has_reported_ && !is_polling_script())
     listener_.prepare_ranks(reader_.get_pending_ranks().size(), Clock::now() > start_time_ + kMaxStartWait);
-  const bool is_changing = Clock::now() < start_time_ + kStartDuration || !failed_command_ranks_.empty() ||
+  const bool is_changing = Clock::now() < start_time_ + kStartDuration || !failed_command_ranks_.empty() || listed_states_.has_remainder ||
                            (!states && is_transient_failure(listing_error_code_));
   refresh_time_ = Clock::now() + (is_changing ? kShortRefreshInterval : kRefreshInterval);
   return states ? states->is_complete || states->live_ranks.empty() : listing_error_code_ == ENOENT;
 }
 
-void JobEvents::add_event(const RankEvent& event) {
+void JobEvents::add_event(const RankEvent& event, const RangeSet& command_ranks) {
   tracker_.add_event(event);
   if (!event.is_exit()) return;
   refresh_time_ = std::min(refresh_time_, Clock::now() + kShortRefreshInterval);
   const RangeSet ranks = names_.parse_set(event.members);
   if (event.is_abnormal_end() && event.kind == "exited" &&
       parse_leading_number(event.detail) < kMinSignalStatus) {
-    failed_command_ranks_ |= ranks & command_ranks_;
-    command_time_ = Clock::now();
+    failed_command_ranks_ |= ranks & command_ranks;
+    command_exit_time_ = command_time_ = Clock::now();
   }
+}
+
+bool JobEvents::is_polling_script() const {
+  return !has_reported_ && !has_printed_termination_ && !failed_command_ranks_.empty() &&
+         Clock::now() < command_exit_time_ + kMaxStartWait;
 }
 
 bool JobEvents::is_finished() const {
@@ -125,7 +133,10 @@ void JobEvents::decide_failure() {
     std::this_thread::sleep_for(kFailureDelay);
     collect_exits();
   }
-  if (!was_undecided && !failed_command_ranks_.empty() && !tracker_.has_certain_failure()) refresh_ranks();
+  if (!was_undecided && !failed_command_ranks_.empty() && !tracker_.has_certain_failure()) {
+    refresh_ranks();
+    collect_exits();
+  }
   const RangeSet silent_ranks =
       (reader_.get_pending_ranks() - tracker_.get_late_ranks()) | reader_.get_lost_ranks();
   if (const auto failure = tracker_.get_failure(silent_ranks)) {
@@ -147,9 +158,10 @@ void JobEvents::collect_exits() {
 bool JobEvents::may_script_continue(const RankEvent& failure) {
   const RangeSet ranks = names_.parse_set(failure.members);
   if (!failed_command_ranks_.includes(ranks)) return false;
-  if (listed_states_.live_ranks.includes(ranks)) command_time_ = Clock::now();
-  return (listed_states_.live_ranks.includes(ranks) || listed_states_.has_remainder) &&
-         Clock::now() < command_time_ + kMaxCommandDelay;
+  const bool has_command = listed_states_.live_ranks.includes(ranks);
+  if (has_command) command_time_ = Clock::now();
+  absence_count_ = has_command || listed_states_.has_remainder ? 0 : absence_count_ + 1;
+  return absence_count_ < kMinAbsenceCount && Clock::now() < command_time_ + kMaxCommandDelay;
 }
 
 RunResult JobEvents::build_result() const {

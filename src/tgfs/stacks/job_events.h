@@ -29,7 +29,9 @@ class JobEvents {
  private:
   // Returns whether no rank is missing.
   bool refresh_ranks();
-  void add_event(const RankEvent& event);
+  void add_event(const RankEvent& event, const RangeSet& command_ranks);
+  // Whether the next program of a script is awaited at short intervals, since it may be brief.
+  bool is_polling_script() const;
   bool is_finished() const;
   void decide_failure();
   void collect_exits();
@@ -47,9 +49,10 @@ class JobEvents {
   RankStates listed_states_;  // Of the last listing that has had a result.
   int listing_error_code_ = 0;
   bool has_restarted_ = false;  // A rank has had a further process since a termination.
-  RangeSet command_ranks_;      // Of the pending processes.
   RangeSet failed_command_ranks_;
+  TimePoint command_exit_time_;
   TimePoint command_time_;  // When a failure's script last had a command.
+  int absence_count_ = 0;   // Of successive decisions without a sign of that script.
   bool is_undecided_ = false;
   bool has_reported_ = false;
   bool has_printed_termination_ = false;

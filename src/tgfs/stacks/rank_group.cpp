@@ -25,7 +25,8 @@ class SessionRankGroup : public RankGroup {
     for (const tools::ContentClass& item : report->get_classes()) {
       const RangeSet ranks = names_.parse_set(item.members);
       (find_field(item.content, "state") == "zombie" ? states.exited_ranks : states.live_ranks) |= ranks;
-      if (find_field(item.content, "role") == "command") states.command_ranks |= ranks;
+      if (find_field(item.content, "job"))
+        (find_field(item.content, "role") == "command" ? states.command_ranks : states.program_ranks) |= ranks;
     }
     if (!report->document.value("missing_nodes", "").empty()) {
       states.unreachable_ranks = states.absent_ranks - states.exited_ranks;
@@ -82,7 +83,7 @@ class SessionRankGroup : public RankGroup {
 Result<std::unique_ptr<RankGroup>> open_rank_group(client::Session& session, const Options& options,
                                                    RankNames& names) {
   const std::string selection = options.format_selection(options.ranks);
-  return session.open_file(selection + ":filter=grep:pattern=^(state|role)%3A:format=json/status")
+  return session.open_file(selection + ":filter=grep:pattern=^(job|state|role)%3A:format=json/status")
       .map([&](client::File file) -> std::unique_ptr<RankGroup> {
         return std::make_unique<SessionRankGroup>(session, selection, names, std::move(file));
       });

@@ -15,6 +15,7 @@ struct RankStates {
   RangeSet exited_ranks;
   RangeSet stale_ranks;    // Its node server has restarted, or it is a wrapper that has started its program.
   RangeSet command_ranks;  // Those of `live_ranks` that may be only one of the commands of a script.
+  RangeSet program_ranks;  // Those that are known to be more. An exiting process can be in neither set.
   RangeSet absent_ranks;   // No members, although their node has answered.
   RangeSet unreachable_ranks;  // No members, and possibly on a node that did not answer.
   bool is_complete = true;

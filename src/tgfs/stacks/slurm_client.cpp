@@ -56,7 +56,8 @@ std::optional<Duration> query_step_accounting(const std::string& job) {
   return std::chrono::seconds(std::max<time_t>(std::time(nullptr) - *latest_time - 1, 0));
 }
 
-nlohmann::json answer_request(const std::string& session_directory, const std::string& kind, const std::string& job) {
+nlohmann::json answer_request(const std::string& session_directory, const std::string& kind,
+                              const std::string& job) {
   if (kind == "session") return {{"job", load_session_job(session_directory)}};
   if (kind == "run") {
     const SlurmRun run = query_slurm_run(job);
@@ -69,11 +70,13 @@ nlohmann::json answer_request(const std::string& session_directory, const std::s
 }  // namespace
 
 nlohmann::json SlurmClient::run_request(const std::string& kind, const std::string& job) const {
-  const auto commands = remote::list_remote_commands(resolve_session_path(session_directory_), {kCommandName, kind, job});
+  const auto commands =
+      remote::list_remote_commands(resolve_session_path(session_directory_), {kCommandName, kind, job});
   if (!commands) return answer_request(session_directory_, kind, job);
   for (const remote::GatewayCommand& command : *commands) {
     const auto lines = run_query("env", command.arguments, kRemoteTimeout);
-    if (nlohmann::json answer = parse_json_output(lines.value_or(std::vector<std::string>())); answer.is_object())
+    if (nlohmann::json answer = parse_json_output(lines.value_or(std::vector<std::string>()));
+        answer.is_object())
       return answer;
   }
   return nullptr;
@@ -100,11 +103,15 @@ std::optional<Duration> SlurmClient::query_time_since_step_end(const std::string
 void tgfs::add_slurm_query_command(CommandLine& command_line) {
   const auto request = std::make_shared<std::pair<std::string, std::string>>();
   CLI::App& command = command_line.add_command(
-      stacks::kCommandName, "Answers a question of a remote `tgfs watch`.", [request](const CommandContext& context) {
-        const nlohmann::json answer = stacks::answer_request(context.session_directory, request->first, request->second);
+      stacks::kCommandName, "Answers a question of a remote `tgfs watch`.",
+      [request](const CommandContext& context) {
+        const nlohmann::json answer =
+            stacks::answer_request(context.session_directory, request->first, request->second);
         return write_output('\n' + answer.dump() + '\n').map([] { return ExitStatus::kComplete; });
       });
   command.group("");
-  command.add_option("KIND", request->first, "The question.")->required()->check(CLI::IsMember({"session", "run", "steps"}));
+  command.add_option("KIND", request->first, "The question.")
+      ->required()
+      ->check(CLI::IsMember({"session", "run", "steps"}));
   command.add_option("JOB", request->second, "The Slurm job's ID.");
 }

@@ -186,8 +186,9 @@ class Watcher {
 
   // A step can start and end between two searches.
   bool has_recent_step() {
-    const auto duration =
-        target_.has_all_steps() ? target_.get_slurm().query_time_since_step_end(target_.get_slurm_job()) : std::nullopt;
+    const auto duration = target_.has_all_steps()
+                              ? target_.get_slurm().query_time_since_step_end(target_.get_slurm_job())
+                              : std::nullopt;
     return duration && tracker_.add_job_end(Clock::now(), Clock::now() - *duration);
   }
 

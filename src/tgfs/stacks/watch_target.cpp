@@ -59,7 +59,8 @@ WatchTarget::WatchTarget(client::Session& session, const std::string& session_di
       is_group_(options.group.has_value()),
       slurm_(session_directory) {
   // A job's name saves a remote watch the login, since its ranks have their Slurm job.
-  const bool needs_session_job = !is_remote_session(resolve_session_path(session_directory)) || argument_.empty();
+  const bool needs_session_job =
+      !is_remote_session(resolve_session_path(session_directory)) || argument_.empty();
   const std::optional<std::string> session_job = needs_session_job ? slurm_.query_session_job() : "";
   is_session_job_unknown_ = !session_job;
   slurm_job_ = session_slurm_job_ = session_job.value_or("");

@@ -106,7 +106,9 @@ TEST(ExitReaderTest, EachExitIsDeliveredOrLostAndOnlyARestartLosesOne) {
     RangeSet delivered_ranks;
     ExitReader reader(
         names, [&] { return std::make_unique<ModelGroup>(job); },
-        [&](const RankEvent& event) { delivered_ranks |= names.parse_set(event.members); });
+        [&](const RankEvent& event, const RangeSet& /*command_ranks*/) {
+          delivered_ranks |= names.parse_set(event.members);
+        });
     for (int step = 0; step < 30; ++step) {
       const uint64_t action = job.random() % 3;
       if (action == 0) std::ignore = reader.refresh_ranks();
