@@ -6,6 +6,7 @@
 
 #include <filesystem>
 
+#include "provider/process/stop_table.h"
 #include "runtime/anchor/protocol.h"
 #include "tgfsd/anchor_context.h"
 #include "tgfsd/process_setup.h"
@@ -14,6 +15,7 @@ namespace tgfs {
 namespace {
 
 constexpr int kResponseTimeoutMs = 2000;
+constexpr const char* kCallerVariable = "TGFS_CALLER_PID";
 
 // The anchor is suspended with its job. It would run a queued request for a node server later, so it first
 // gets that of a rank.
@@ -24,6 +26,11 @@ Status check_response(const process::AnchorPeer& anchor) {
 }
 
 }  // namespace
+
+void share_stops_with_caller() {
+  if (const char* pid = std::getenv(kCallerVariable))
+    process::share_stop_table(static_cast<pid_t>(parse_leading_number(pid)));
+}
 
 std::optional<int> run_below_anchor(std::vector<std::string> arguments, const DaemonOptions& options,
                                     std::string& warning) {
@@ -47,6 +54,7 @@ std::optional<int> run_below_anchor(std::vector<std::string> arguments, const Da
   for (char** variable = environ; *variable != nullptr; ++variable)
     request.environment.emplace_back(*variable);
   request.environment.push_back(format_settings_variable());
+  request.environment.push_back(fmt::format("{}={}", kCallerVariable, getpid()));
   if (const Status sent = process::send_anchor_request(*anchor, request); !sent) {
     print_error(sent.error().message);
     return std::nullopt;

@@ -16,4 +16,8 @@ namespace tgfs {
 std::optional<int> run_below_anchor(std::vector<std::string> arguments, const DaemonOptions& options,
                                     std::string& warning);
 
+// The anchor's job can have a private /tmp, in which `tgfs down` would find no stop. Does nothing without an
+// anchor. Follows a node server's `--detach`, and precedes its readiness, until which the caller waits.
+void share_stops_with_caller();
+
 }  // namespace tgfs

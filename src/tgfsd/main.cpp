@@ -132,6 +132,7 @@ Status run_daemon(const DaemonOptions& options, const std::string& anchor_warnin
   const auto files = load_node_files(options);
   if (!files) return forward_error(files);
   const DaemonConfig& config = settings->config;
+  share_stops_with_caller();
   const auto provider = create_real_process_provider(config.identity.name, options.slurm_job);
   run_node_server(*settings, *provider, *files, [&](const Result<std::string>& address) {
     if (address && stop_identity) provider->set_stop_identity(*stop_identity);

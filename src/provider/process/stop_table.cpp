@@ -20,7 +20,11 @@ namespace {
 
 using Kind = StopEvent::Kind;
 
-constexpr std::array kDirectories = {"/tmp", "/dev/shm"};
+// Only share_stop_table changes it. Blocked threads may outlive static destructors.
+std::vector<std::string>& get_directories() {
+  static auto* const directories = new std::vector<std::string>{"/tmp", "/dev/shm"};
+  return *directories;
+}
 
 struct StoredHolder {
   uint64_t session = 0;
@@ -82,7 +86,7 @@ FileDescriptor open_private_file(const std::string& path, int flags) {
   return is_private ? std::move(file) : FileDescriptor();
 }
 
-// A row has a copy in each of kDirectories, because either can be private to a service, cleaned, full or
+// A row has a copy in each of `get_directories`, because any can be private to a service, cleaned, full or
 // read-only. The one with the highest version counts. A copy is overwritten in place with one call, which
 // needs no space on a full file system unless the row grows by a block. Its first line is the row's size and
 // version.
@@ -92,7 +96,7 @@ class RowFile {
     const auto prefix = get_name_prefix();
     if (!prefix) return forward_error(prefix);
     RowFile file;
-    for (const char* directory : kDirectories) {
+    for (const std::string& directory : get_directories()) {
       Copy& copy = file.copies_.emplace_back(Copy{fmt::format("{}/{}{}", directory, *prefix, key)});
       const FileDescriptor descriptor = open_private_file(copy.path, O_RDONLY);
       if (!descriptor && (errno == EMFILE || errno == ENFILE || errno == ENOMEM))
@@ -200,6 +204,12 @@ bool has_uninterruptible_thread(const Process& process) {
   return std::ranges::any_of(process.list_threads().value_or(std::vector<pid_t>()), [&](pid_t thread_id) {
     const auto status = read_thread_status(process, thread_id);
     return status && !status->has_exited() && !takes_signals(*status);
+  });
+}
+
+bool has_thread_with_stop_signal(const Process& process) {
+  return std::ranges::any_of(process.list_threads().value_or(std::vector<pid_t>()), [&](pid_t thread_id) {
+    return has_stop_signal(read_thread_status(process, thread_id).value_or(ThreadStatus()).pending_signals);
   });
 }
 
@@ -311,7 +321,7 @@ Result<std::map<uint64_t, StoredRow>> load_rows() {
   const auto prefix = get_name_prefix();
   if (!prefix) return forward_error(prefix);
   std::map<uint64_t, StoredRow> rows;
-  for (const char* directory : kDirectories) {
+  for (const std::string& directory : get_directories()) {
     std::error_code error;
     for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
          entry.increment(error)) {
@@ -348,6 +358,14 @@ Result<std::vector<std::string>> apply_to_session(uint64_t session, const StopEv
 
 }  // namespace
 
+void share_stop_table(pid_t pid) {
+  const std::string path = fmt::format("/proc/{}/root/tmp", pid);
+  if (std::error_code error; std::filesystem::equivalent(path, "/tmp", error)) return;
+  // The descriptor outlasts `pid`. The path also serves the helper processes, which inherit none.
+  if (const int descriptor = ::open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC); descriptor >= 0)
+    get_directories().push_back(fmt::format("/proc/{}/fd/{}", getpid(), descriptor));
+}
+
 uint64_t get_stop_session(std::string_view server_id) { return compute_digest(server_id).low; }
 
 Result<TableResult> apply_table_request(const Process& process, uint64_t key, const TableRequest& request) {
@@ -376,6 +394,9 @@ Result<TableResult> apply_table_request(const Process& process, uint64_t key, co
   const TimePoint now = Clock::now();
   if (request.event.is_repeated && request.event.caller.expiry <= now)
     observation->has_uninterruptible_thread = has_uninterruptible_thread(process);
+  if (request.event.kind == Kind::kHold && previous_row.holders.empty() &&
+      observation->state == StopState::kStopped)
+    observation->has_other_marker = has_thread_with_stop_signal(process);
   TableResult result{compute_stop_transition(previous_row.get_entry(), *observation, request.event, now),
                      previous_row.get_entry(),
                      observation->state,

@@ -15,6 +15,10 @@ inline constexpr const char* kSessionTagVariable = "TGFS_SESSION_TAG";
 // The holder of a row's lock may be paused, so others proceed without the lock after this time.
 inline constexpr Duration kRowLockTimeout = std::chrono::seconds(1);
 
+// Keeps a further copy of each row in /tmp of the process `pid`, if that is another directory. Precedes each
+// other use of the table.
+void share_stop_table(pid_t pid);
+
 // Returns the StopHolder::session of the node servers that have `server_id`.
 uint64_t get_stop_session(std::string_view server_id);
 

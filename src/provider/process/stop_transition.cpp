@@ -34,8 +34,11 @@ void apply_observation(StopEntry& entry, const StopObservation& observation, Kin
   const bool is_abandoned = !entry.is_confirmed() && !observation.is_sender_alive &&
                             std::ranges::none_of(entry.holders, &StopHolder::is_lease);
   if ((entry.phase == kMarked || is_abandoned) && !observation.has_own_signal) lose_proof(entry);
-  if (observation.has_foreign_stop && (entry.phase == kUnproven || !observation.has_own_signal))
+  if (entry.phase == kJoined) {
+    if (!observation.has_foreign_stop) lose_proof(entry);
+  } else if (observation.has_foreign_stop && (entry.phase == kUnproven || !observation.has_own_signal)) {
     entry.phase = kForeign;
+  }
   // A debugger can run a process whose stop takes effect again at the detach. A tracer also hides a signal
   // between its dequeue and the stop, so only the sender gives up an unconfirmed stop.
   const bool has_left_stop = is_running(observation) && (entry.phase == kForeign || !observation.is_traced) &&
@@ -81,6 +84,10 @@ StopSignal hold_process(StopEntry& entry, const StopObservation& observation, co
   if (entry.holders.empty()) entry.phase = observation.state == StopState::kRunning ? kSignaled : kForeign;
   const bool is_new = entry.holders.empty();
   add_holder(entry, holder);
+  if (is_new && !holder.is_lease() && observation.has_other_marker && !observation.has_foreign_stop) {
+    entry.phase = kJoined;
+    return StopSignal::kStopProcess;
+  }
   if (!entry.is_confirmed() && (is_new || is_running(observation))) {
     entry.phase = kSignaled;
     return StopSignal::kStopThread;
@@ -122,7 +129,8 @@ void end_session(StopTransition& transition, const StopObservation& observation,
   });
   const auto holder = std::ranges::find(entry.holders, event.caller.session, &StopHolder::session);
   if (holder == entry.holders.end() || event.policy == StopPolicy::kKeepHolders) return;
-  transition.is_unresolved = entry.phase == kUnproven && event.policy == StopPolicy::kResumeProven;
+  transition.is_unresolved =
+      (entry.phase == kUnproven || entry.phase == kJoined) && event.policy == StopPolicy::kResumeProven;
   if (transition.is_unresolved) return;
   entry.holders.erase(holder);
   if (event.policy == StopPolicy::kLeaveStopped) {
@@ -199,7 +207,8 @@ StopTransition compute_stop_transition(StopEntry entry, const StopObservation& o
   if (transition.entry.is_confirmed() && (!was_confirmed || event.kind == Kind::kHold))
     transition.entry.confirmation_time = now;
   if (!holders.empty()) return transition;
-  if (was_held && transition.entry.phase != kForeign && !observation.has_foreign_stop)
+  if (was_held && transition.entry.phase != kForeign &&
+      (!observation.has_foreign_stop || transition.entry.phase == kJoined))
     transition.signal = StopSignal::kContinue;
   transition.entry = {};
   return transition;

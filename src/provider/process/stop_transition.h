@@ -21,6 +21,9 @@ enum class StopPhase : uint8_t {
   kMarked,    // The marker was seen pending in the stopped process.
   kUnproven,  // It may be the stop of tgfs or of another program. There is a holder that is no lease.
   kForeign,   // Another program or a debugger had stopped the process, and decides when it runs.
+  // As kUnproven, for the stop of a session with another table. tgfs has sent SIGSTOP to the process, so that
+  // the other session does not resume it.
+  kJoined,
 };
 
 // One row of the stop table. Without holders, it is absent.
@@ -43,6 +46,7 @@ struct StopObservation {
   bool has_pending_resume = false;
   bool is_sender_alive = true;              // The node server that has last sent SIGSTOP.
   bool has_uninterruptible_thread = false;  // Read only for a kHold whose lease has expired.
+  bool has_other_marker = false;            // Read only for the first holder of a stopped process.
 };
 
 // Each event also ends the expired leases.

@@ -3,7 +3,6 @@
 # A node server that ssh has launched stops a rank and crashes. `tgfs down` logs in, and must resume the rank or keep
 # the session. With trigger=0 the job has the host's directories.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 use_mock_yama
@@ -17,4 +16,4 @@ tgfs write jobs/job/@all/ctl stop
 kill_daemon n1
 run_tgfs down
 run_tgfs down
-((exit_status != 0)) || check_known_issue expect_equal 'state of the rank after a down with status 0' S "$(get_settled_states "${rank_pids[0]}")"
+((exit_status != 0)) || expect_equal 'state of the rank after a down with status 0' S "$(get_settled_states "${rank_pids[0]}")"

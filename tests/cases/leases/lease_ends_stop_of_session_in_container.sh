@@ -3,7 +3,6 @@
 # the host holds a lease, and a session in the container then stops the rank. The end of the lease must not resume it.
 # With trigger=0 both sessions run on the host.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 unshare --pid --fork --mount-proc sh -c 'PMI_JOBID=job PMI_RANK=0 PMI_SIZE=1 sleep 600; true' &
@@ -16,11 +15,20 @@ container=()
 if ((trigger)); then container=(nsenter --target "$init_pid" --pid --mount --wd=/tmp/case); fi
 start_session
 run_command "${container[@]}" tgfs up --session second
-check_known_issue expect_status 0
+expect_status 0
 run_tgfs write jobs/job/@all/ctl 'stop_for 1m snapshot'
-check_known_issue expect_status 0
+expect_status 0
 run_command "${container[@]}" tgfs write --session second jobs/job/@all/ctl stop
-check_known_issue expect_status 0
+expect_status 0
 run_tgfs write jobs/job/@all/ctl 'release snapshot'
 sleep 0.5
-check_known_issue expect_equal 'state of the stopped rank' T "$(get_states "$rank_pid")"
+expect_equal 'state of the stopped rank' T "$(get_states "$rank_pid")"
+((trigger)) || exit 0
+
+# The second session cannot prove that the first has no holder left.
+run_command "${container[@]}" tgfs down --session second
+expect_output 'jobs/job/0'
+expect_equal 'state after `down`' T "$(get_states "$rank_pid")"
+run_command "${container[@]}" tgfs down --session second --resume
+expect_status 0
+wait_until has_states S "$rank_pid"
