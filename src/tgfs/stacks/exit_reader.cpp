@@ -20,7 +20,8 @@ Result<RankStates> ExitReader::refresh_ranks() {
   }
   has_opened_group_ = true;
   read_states();
-  subscriptions_.push_back({std::move(*group), states->live_ranks, states->command_ranks, states->program_ranks});
+  subscriptions_.push_back(
+      {std::move(*group), states->live_ranks, states->command_ranks, states->program_ranks});
   return states;
 }
 

@@ -90,7 +90,8 @@ bool JobEvents::refresh_ranks() {
   }
   if (states && !states->live_ranks.empty() && !has_reported_ && !is_polling_script())
     listener_.prepare_ranks(reader_.get_pending_ranks().size(), Clock::now() > start_time_ + kMaxStartWait);
-  const bool is_changing = Clock::now() < start_time_ + kStartDuration || !failed_command_ranks_.empty() || listed_states_.has_remainder ||
+  const bool is_changing = Clock::now() < start_time_ + kStartDuration || !failed_command_ranks_.empty() ||
+                           listed_states_.has_remainder ||
                            (!states && is_transient_failure(listing_error_code_));
   refresh_time_ = Clock::now() + (is_changing ? kShortRefreshInterval : kRefreshInterval);
   return states ? states->is_complete || states->live_ranks.empty() : listing_error_code_ == ENOENT;

@@ -26,7 +26,8 @@ class SessionRankGroup : public RankGroup {
       const RangeSet ranks = names_.parse_set(item.members);
       (find_field(item.content, "state") == "zombie" ? states.exited_ranks : states.live_ranks) |= ranks;
       if (find_field(item.content, "job"))
-        (find_field(item.content, "role") == "command" ? states.command_ranks : states.program_ranks) |= ranks;
+        (find_field(item.content, "role") == "command" ? states.command_ranks : states.program_ranks) |=
+            ranks;
     }
     if (!report->document.value("missing_nodes", "").empty()) {
       states.unreachable_ranks = states.absent_ranks - states.exited_ranks;
