@@ -24,6 +24,21 @@ uint32_t get_part_length(const ContentSlot& slot, uint32_t offset) {
   return std::min(kPartBytes, slot.size - offset);
 }
 
+// Nodes with nearby IDs share machines and racks, and so hang together. After several holders have failed,
+// the next one is as far from them as possible. Each radius costs a pass over the contents.
+void reassign_holders(Collector& collector, const RangeSet& excluded_nodes, const Roster& roster) {
+  constexpr size_t kMaxSlotCount = 4096;
+  constexpr uint64_t kRadiusDivisor = 4;
+  const bool needs_distance = excluded_nodes.size() > 1 && collector.get_contents().size() <= kMaxSlotCount;
+  for (uint64_t radius = needs_distance ? roster.get_nodes().size() / 2 : 0;; radius /= kRadiusDivisor) {
+    RangeSet nodes;
+    for (const Range& range : excluded_nodes.get_ranges())
+      nodes.insert_range(range.begin - std::min(range.begin, radius), range.end + radius);
+    collector.reassign_holders(nodes | roster.get_failed_daemons());
+    if (radius == 0) return;
+  }
+}
+
 }  // namespace
 
 ContentFetcher::ContentFetcher(Coordinator& coordinator, ReadResources& resources, Collector& collector,
@@ -291,8 +306,7 @@ void ContentFetcher::retry_parts(std::vector<Part> parts) {
   for (const Part& part : parts) {
     if (part.node != kNoNode) excluded_nodes_.insert(part.node);
   }
-  if (!parts.empty())
-    collector_.reassign_holders(excluded_nodes_ | coordinator_.get_roster().get_failed_daemons());
+  if (!parts.empty()) reassign_holders(collector_, excluded_nodes_, coordinator_.get_roster());
   for (const Part& part : parts) {
     const NodeId holder = collector_.get_contents()[part.slot_index].holder;
     if (holder == kNoNode) {

@@ -118,6 +118,7 @@ void Coordinator::deliver_results() {
   if (router_.get_peers().take_report_flag()) apply_health_report();
   if (roster_.record_cut_off_nodes(router_.take_cut_off_nodes(), get_time(), timing_.suspect_timeout))
     schedule_plan();
+  if (const RangeSet relays = router_.take_late_relays(); !relays.empty()) update_slow_relays(relays);
   while (!results_.empty()) {
     ResultEvent event = std::move(results_.front());
     results_.pop_front();
@@ -138,6 +139,17 @@ void Coordinator::apply_health_report() {
   if (!report.faults.empty() || !roster_.get_failed_daemons().empty()) schedule_health_check({});
 }
 
+void Coordinator::update_slow_relays(const RangeSet& late_relays) {
+  slow_relays_.record_late_replies(
+      late_relays, std::ranges::count(route_->children, Role::kRelay, &Route::role), get_time());
+  if (plan_.set_slow_relays(slow_relays_.get_relays())) schedule_repair(get_time() + kRepairDelay);
+  if (slow_relays_.get_relays().empty() || std::exchange(has_slow_relay_timer_, true)) return;
+  start_timer(get_time() + SlowRelays::kRecoveryTime / 2, [this] {
+    has_slow_relay_timer_ = false;
+    update_slow_relays({});
+  });
+}
+
 void Coordinator::schedule_health_check(Duration delay) {
   if (std::exchange(has_health_check_timer_, true)) return;
   start_timer(get_time() + delay, [this] { start_health_checks(); });
@@ -152,7 +164,8 @@ void Coordinator::start_health_checks() {
   // stragglers run one at a time.
   RangeSet doubted = (detector_.find_doubted() & roster_.get_nodes()) - roster_.get_failed_daemons();
   const bool has_doubt = !doubted.empty() || !faults.empty();
-  for (const auto& [id, stragglers] : stragglers_) doubted -= stragglers.silent | stragglers.late;
+  // An operation observes the nodes that it awaits, and a check would only add to the load of a slow host.
+  for (const auto& [id, active] : exchanges_) doubted -= active->find_awaited_nodes();
   if (const RangeSet targets = (checked_nodes_.empty() ? doubted | faults : faults) - checked_nodes_;
       !targets.empty()) {
     schedule_detector_tick();
@@ -182,9 +195,7 @@ void Coordinator::start_health_checks() {
 }
 
 void Coordinator::handle_stragglers(GatherId id, const Stragglers& stragglers) {
-  // Invariant: lateness counts only without interruption. The node has responded, or its relay is late too.
-  detector_.record_responses(std::exchange(stragglers_[id], stragglers).late - stragglers.late -
-                             stragglers.silent);
+  detector_.record_change(std::exchange(stragglers_[id], stragglers), stragglers);
   if (stragglers.empty()) return void(stragglers_.erase(id));
   results_.push_back({.id = id});
   schedule_detector_tick();
@@ -206,17 +217,20 @@ void Coordinator::advance_detector(Duration elapsed_time) {
     const RangeSet replaced =
         plan_number == roster_.get_plan_number()
             ? RangeSet()
-            : roster_.find_replaced_daemons(stragglers.silent | stragglers.late, plan_number);
+            : roster_.find_replaced_daemons(stragglers.silent | stragglers.late | stragglers.unobserved,
+                                            plan_number);
     observed.silent |= stragglers.silent - replaced;
     observed.late |= stragglers.late - replaced;
+    observed.unobserved |= stragglers.unobserved - replaced;
     results_.push_back({.id = id});
   }
   detector_.record_stragglers(observed, std::min(elapsed_time, timing_.get_tick_interval()));
   const RangeSet& nodes = roster_.get_nodes();
   if (RangeSet failed = (detector_.find_failed(observed) & nodes) - roster_.get_failed_daemons();
       !failed.empty()) {
-    // The relays that are silent too fail with the nodes, so one plan repairs all their levels.
-    failed |= detector_.find_skippable(observed) - nodes;
+    detector_.record_verdict(failed, observed, get_time());
+    // The relays that are silent or late too fail with the nodes, so one plan repairs all their levels.
+    failed |= (detector_.find_skippable(observed) | detector_.find_long_unobserved()) - nodes;
     roster_.record_unreachable(failed, roster_.get_plan_number(), observed.silent);
     apply_health_report();
   }
@@ -236,6 +250,7 @@ void Coordinator::expire_stragglers(GatherId id) {
   const Deadlines& deadlines = active.exchange.deadlines;
   const RangeSet awaited = active.find_awaited_nodes();
   RangeSet remaining = awaited - detector_.find_expired(stragglers, deadlines.timeout);
+  remaining -= active.suspects - detector_.find_awaited_suspects(deadlines.timeout, get_time());
   if (active.plan_number != roster_.get_plan_number())
     remaining -= roster_.find_replaced_daemons(remaining, active.plan_number);
   if (!remaining.empty() &&
@@ -498,6 +513,14 @@ GatherId Coordinator::start_exchange(Exchange exchange) {
   RangeSet skipped = has_expired       ? targets
                      : is_health_check ? RangeSet()
                                        : targets & roster_.get_failed_daemons();
+  // A write, and `resume` above all, waits for no suspect node.
+  const bool may_await_suspects = !has_expired && !exchange.deadlines.skips_stragglers && !exchange.expiry &&
+                                  !std::holds_alternative<WriteOperation>(exchange.body) &&
+                                  !std::holds_alternative<ShutdownOperation>(exchange.body);
+  RangeSet suspects;
+  if (may_await_suspects)
+    suspects = skipped & detector_.find_awaited_suspects(exchange.deadlines.timeout, get_time());
+  skipped -= suspects;
   targets -= skipped;
   if (targets.empty()) {
     results_.push_back({.id = id, .is_last = true});
@@ -517,13 +540,17 @@ GatherId Coordinator::start_exchange(Exchange exchange) {
                           .targets = std::move(targets),
                           .arguments = std::move(exchange.arguments),
                           .node_deadline = exchange.deadlines.node,
+                          .skips_stragglers = exchange.deadlines.skips_stragglers,
                           .expiry = exchange.expiry};
     request.classify_operation(operation);
     router_.start_gather(id, std::move(request));
   }
   const TimerId timer = start_timer(exchange.deadlines.end, [this, id] { finish_exchange(id); });
-  exchanges_[id] = std::make_shared<ActiveExchange>(
-      ActiveExchange{std::move(exchange), {.skipped = std::move(skipped)}, timer, roster_.get_plan_number()});
+  exchanges_[id] = std::make_shared<ActiveExchange>(ActiveExchange{std::move(exchange),
+                                                                   {.skipped = std::move(skipped)},
+                                                                   timer,
+                                                                   roster_.get_plan_number(),
+                                                                   std::move(suspects)});
   return id;
 }
 
@@ -544,6 +571,10 @@ void Coordinator::apply_result(ResultEvent event) {
   coverage.unreachable |= event.declined;
   roster_.record_replies(event.result.covered, active->plan_number);
   detector_.record_responses(event.result.covered);
+  // Invariant: a reply refutes the parent's report. The node's lateness restarts at 0, and `record_faults`
+  // leaves it there.
+  if (const RangeSet refuted = roster_.get_unconfirmed_faults() & event.result.covered; !refuted.empty())
+    detector_.record_stragglers({.late = refuted}, {});
   if (!event.result.unreachable.empty()) {
     roster_.record_unreachable(event.result.unreachable, active->plan_number);
     apply_health_report();

@@ -13,6 +13,7 @@
 #include "protocol/overlay/roster.h"
 #include "protocol/overlay/roster_saver.h"
 #include "protocol/overlay/router.h"
+#include "protocol/overlay/slow_relays.h"
 #include "protocol/overlay/tree_plan.h"
 #include "protocol/overlay/write_pauses.h"
 
@@ -160,6 +161,7 @@ class Coordinator final : public StateMachine {
     Coverage coverage;
     TimerId deadline_timer;
     uint32_t plan_number = 0;
+    RangeSet suspects;  // Targets that were suspect at the start.
 
     RangeSet find_awaited_nodes() const {
       return exchange.targets - coverage.covered - coverage.unreachable - coverage.skipped;
@@ -183,6 +185,7 @@ class Coordinator final : public StateMachine {
   void schedule_plan();
   void schedule_repair(TimePoint time);
   void update_plan();
+  void update_slow_relays(const RangeSet& late_relays);
   void schedule_health_check(Duration delay);
   void start_health_checks();
   void handle_stragglers(GatherId id, const Stragglers& stragglers);
@@ -207,6 +210,7 @@ class Coordinator final : public StateMachine {
   SessionState session_;
   Router router_;
   FailureDetector detector_;
+  SlowRelays slow_relays_;
   WritePauses write_pauses_;
   RangeSet retained_groups_;                   // Those in `session_` that `add_group` has not named.
   RangeSet upload_groups_;                     // Of the open groups.
@@ -230,6 +234,7 @@ class Coordinator final : public StateMachine {
   bool has_predecessor_ = false;
   bool has_health_check_timer_ = false;
   bool has_detector_timer_ = false;
+  bool has_slow_relay_timer_ = false;
   bool has_save_timer_ = false;
   bool needs_repair_ = false;
   bool needs_whole_plan_ = true;

@@ -2,6 +2,7 @@
 // because a relay cannot tell a lost host from its own loss. See journal/late-is-not-dead.md.
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "protocol/overlay/stragglers.h"
@@ -33,6 +34,8 @@ class FailureDetector {
   void record_stragglers(const Stragglers& stragglers, Duration interval);
   // For nodes on which a parent's heartbeats have failed for Timing::suspect_timeout.
   void record_faults(const RangeSet& nodes);
+  // The stragglers of one operation have changed from `previous` to `current`.
+  void record_change(const Stragglers& previous, const Stragglers& current);
   void record_responses(const RangeSet& daemons);
 
   // Returns those of `stragglers` that an operation with `timeout` no longer awaits.
@@ -41,16 +44,33 @@ class FailureDetector {
   RangeSet find_skippable(const Stragglers& stragglers) const;
   // Returns those of `stragglers` that no new operation awaits.
   RangeSet find_failed(const Stragglers& stragglers) const;
+  // `nodes`, which are among `stragglers`, become suspect at `now`.
+  void record_verdict(const RangeSet& nodes, const Stragglers& stragglers, TimePoint now);
+  // Returns the suspect nodes that have been unresponsive for less than an operation with `timeout` waits.
+  RangeSet find_awaited_suspects(Duration timeout, TimePoint now) const;
+  // Returns the daemons that have recently been in Stragglers::unobserved for a hedge delay.
+  RangeSet find_long_unobserved() const { return unobserved_.find_daemons(timing_.hedge_delay); }
   // Returns the daemons that have recently been stragglers, and have not responded since.
   RangeSet find_doubted() const { return silence_.find_daemons({}) | lateness_.find_daemons({}); }
-  bool is_idle() const { return silence_.empty() && lateness_.empty(); }
+  bool is_idle() const { return silence_.empty() && lateness_.empty() && unobserved_.empty(); }
 
  private:
+  struct Verdict {
+    TimePoint time;
+    RangeSet silent;
+    RangeSet late;
+  };
+
+  // For how long an operation with `timeout` awaits a silent node, and a late one.
+  Duration get_max_silence(Duration timeout) const;
+  Duration get_max_lateness(Duration timeout) const;
   RangeSet select_stragglers(const Stragglers& stragglers, Duration min_silence, Duration min_lateness) const;
 
   Timing timing_;
   ObservedTimes silence_;
   ObservedTimes lateness_;
+  ObservedTimes unobserved_;      // Includes the silence and lateness that have followed.
+  std::deque<Verdict> verdicts_;  // The recent ones, oldest first.
   Duration time_since_erasure_{};
 };
 

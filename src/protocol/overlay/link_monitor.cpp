@@ -93,7 +93,10 @@ void LinkMonitor::record_evidence(Duration now, const LinkEvidence& evidence, co
   }
   const Duration max_silence = 2 * evidence.round_trip_time + evidence.queue_delay +
                                (has_response_ ? kMinHostSilence : kMinConnectSilence);
-  if (evidence.host_silence > max_silence && !evidence.is_in_transit) presume_silent(now);
+  // Invariant: the parent's own delay is no silence. Its kernel may not have processed the acknowledgment
+  // yet.
+  if (evidence.host_silence - evidence.own_delay > max_silence && !evidence.is_in_transit)
+    presume_silent(now);
   if (is_silent()) {
     if (now - silence_start_ >= timing.get_host_timeout()) state_ = LinkState::kLost;
     return;

@@ -32,6 +32,7 @@ struct LinkEvidence {
   Duration load_delay{};       // As PeerTable::get_load_delay.
   Duration queue_delay{};      // For how long a congested network may hold an acknowledgment.
   Duration link_silence{};     // As Environment::get_link_silence.
+  Duration own_delay{};        // By how much the parent's current tick is late.
 };
 
 class LinkMonitor {

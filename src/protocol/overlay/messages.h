@@ -145,14 +145,16 @@ struct Request {
   std::string_view operation;  // An encoded Operation.
   // If not 0, the receiver is a proxy: it bypasses the root of `route`. Counts the proxies so far.
   uint32_t proxy_depth = 0;
-  bool is_host_lost = false;  // For a proxy: the host of that root ignores new connections.
-  Duration send_time{};       // As in Heartbeat.
+  bool is_host_lost = false;      // For a proxy: the host of that root ignores new connections.
+  bool is_overdue = false;        // For a proxy: the operation has long awaited a relay above the targets.
+  bool skips_stragglers = false;  // As in Deadlines.
+  Duration send_time{};           // As in Heartbeat.
   // Only for a write or its renewal: no part of the write starts from this time on, of the sender's clock.
   std::optional<Duration> expiry;
 
   // `operation` is last, so that the send queues of links can share it.
   TGFS_FIELDS(incarnation, attempt, time_limit, route, targets, arguments, proxy_depth, is_host_lost,
-              send_time, expiry, operation)
+              is_overdue, skips_stragglers, send_time, expiry, operation)
 };
 
 // A node sends one reply to a request. A relay sends one or more, over disjoint nodes; an empty one is

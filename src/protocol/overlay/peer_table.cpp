@@ -95,6 +95,14 @@ const Peer* PeerTable::find_peer(const Route& route) const {
   return position == peers_.end() ? nullptr : &position->second;
 }
 
+bool PeerTable::has_responsive_peer(std::string_view host, Duration time) const {
+  return std::ranges::any_of(peers_, [&](const auto& entry) {
+    const Peer& peer = entry.second;
+    return peer.monitor.get_message_time() > time && get_host(peer.daemon->address) == host &&
+           environment_.get_link_silence(peer.link) == Duration{};
+  });
+}
+
 // Rendezvous hashing spreads the relays over the proxies, and lets successive operations use the same links.
 Peer* PeerTable::choose_proxy(const Route& route) {
   Peer* proxy = nullptr;
@@ -291,6 +299,7 @@ void PeerTable::check_peer(Peer& peer) {
     evidence.is_in_transit = (monitor.has_probe() || evidence.host_silence > Duration{}) &&
                              environment_.is_link_congested(peer.link);
     if (monitor.has_probe()) evidence.link_silence = environment_.get_link_silence(peer.link);
+    evidence.own_delay = tick_delay_;
     const auto silence_start = monitor.find_silence_start();
     monitor.record_evidence(running_time_, evidence, timing_);
     if (!monitor.is_silent()) record_recovery(silence_start);
@@ -329,6 +338,7 @@ bool PeerTable::start_tick() {
   if (now < next_tick_) return false;
   const Duration elapsed_time = get_running_time(now) - running_time_;
   running_time_ += elapsed_time;
+  tick_delay_ = now - next_tick_;
   // Replies stand for heartbeats, so a busy session has no probes that would correct an old estimate.
   probe_delay_ -=
       probe_delay_ / std::max<int64_t>(timing_.heartbeat_interval / std::max(elapsed_time, Duration(1)), 2);

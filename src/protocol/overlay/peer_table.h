@@ -60,6 +60,9 @@ class PeerTable {
   // Adds the root of `route`, unless `max_count` peers that are not monitored have not responded.
   bool reserve_peer(const RoutePointer& route, size_t max_count);
   const Peer* find_peer(const Route& route) const;
+  // Returns whether a peer on `host` has sent a message after `time`, and has acknowledged all output.
+  bool has_responsive_peer(std::string_view host, Duration time) const;
+  size_t get_peer_count() const { return peers_.size(); }
   // Counts the peers that have responded on their current link.
   size_t get_connected_count() const { return connected_count_; }
   Duration get_max_round_trip_time() const { return max_round_trip_time_; }
@@ -127,6 +130,7 @@ class PeerTable {
   Duration running_time_{};                                      // At `last_tick_`.
   TimePoint last_tick_ = environment_.get_time();
   TimePoint next_tick_ = kNever;
+  Duration tick_delay_{};    // Of the last tick.
   Duration message_time_{};  // Of the last message from any peer.
   Duration connectivity_probe_time_{};
   size_t connected_count_ = 0;

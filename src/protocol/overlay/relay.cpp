@@ -78,6 +78,7 @@ void Relay::handle_request(LinkId link, Request& request, Operation& operation) 
                .operation = std::move(operation),
                .memory = std::move(*memory),
                .target_count = request.targets.size(),
+               .start_time = now,
                .flush_time = now + std::min(get_config().timing.progress_interval, request.time_limit / 2),
                .keepalive_time = now + get_config().timing.get_keepalive_interval(),
                .deadline = now + request.time_limit + kMaxFilterJobWait};
@@ -89,6 +90,8 @@ void Relay::handle_request(LinkId link, Request& request, Operation& operation) 
                                .node_deadline = now + request.time_limit,
                                .proxy_depth = request.proxy_depth,
                                .is_host_lost = request.is_host_lost,
+                               .is_overdue = request.is_overdue,
+                               .skips_stragglers = request.skips_stragglers,
                                .expiry = request.expiry};
   gather_request.classify_operation(forwarded.operation);
   router_.start_gather(gather, std::move(gather_request));
@@ -124,6 +127,16 @@ std::optional<QuerySource> Relay::find_parent(GatherId gather) const {
   return QuerySource{position->second.link, position->second.attempt.gather};
 }
 
+// On a slow host, the results of a long operation arrive far apart. A message for each would add to the load
+// at every level, and gains nothing while the front end awaits other nodes of this relay.
+TimePoint Relay::choose_flush_time(const ForwardedRequest& request) {
+  const TimePoint now = get_environment().get_time();
+  const uint64_t straggler_count = request.stragglers.silent.size() + request.stragglers.late.size();
+  const bool is_urgent = request.covered_count + straggler_count >= request.target_count ||
+                         now + 2 * get_config().timing.hedge_delay >= request.deadline - kMaxFilterJobWait;
+  return now + (is_urgent ? kBatchDelay : std::max(kBatchDelay, (now - request.start_time) / 2));
+}
+
 void Relay::handle_result(GatherId gather, PartialResult result, const RangeSet& declined, bool is_last) {
   ForwardedRequest& request = requests_.at(gather);
   if (!declined.empty()) {
@@ -149,7 +162,7 @@ void Relay::handle_result(GatherId gather, PartialResult result, const RangeSet&
   if (is_last || !can_buffer || request.buffered_bytes >= kMaxBufferedBytes) {
     flush_results(gather, request);
   } else if (request.has_flushed || is_nearly_done) {
-    request.flush_time = std::min(request.flush_time, get_environment().get_time() + kBatchDelay);
+    request.flush_time = std::min(request.flush_time, choose_flush_time(request));
   }
   request.has_last_result = is_last;
   // A merge on a worker thread still has to send its nodes' reply.

@@ -36,6 +36,7 @@ class Relay final : public ChildDaemon {
     uint64_t target_count = 0;
     uint64_t covered_count = 0;
     Stragglers stragglers;
+    TimePoint start_time;
     TimePoint flush_time;
     TimePoint keepalive_time;
     TimePoint deadline;
@@ -66,6 +67,7 @@ class Relay final : public ChildDaemon {
   void limit_pause(LinkId link, PauseLimit limit);
   void refuse_request(LinkId link, const Request& request, const Operation& operation, const Error& error);
   std::optional<QuerySource> find_parent(GatherId gather) const;
+  TimePoint choose_flush_time(const ForwardedRequest& request);
   void handle_result(GatherId gather, PartialResult result, const RangeSet& declined, bool is_last);
   void handle_stragglers(GatherId gather, const Stragglers& stragglers);
   void send_reply(ForwardedRequest& request, PartialResult result);

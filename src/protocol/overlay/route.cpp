@@ -43,6 +43,21 @@ RoutePointer read_subtree(ByteReader& reader, const Route* base, size_t depth) {
 
 }  // namespace
 
+size_t get_height(const Route& route) {
+  size_t height = 0;
+  for (const Route* level = &route; !level->children.empty(); level = level->children.front().get()) ++height;
+  return height;
+}
+
+RangeSet find_colocated_daemons(const Route& route, const RangeSet& targets) {
+  RangeSet daemons = RangeSet::from_value(route.id);
+  for (const RoutePointer& child : route.children) {
+    if (get_host(child->address) == get_host(route.address) && !(child->nodes & targets).empty())
+      daemons |= find_colocated_daemons(*child, targets);
+  }
+  return daemons;
+}
+
 RoutePointer seal_route(Route route) {
   std::string description;
   ByteWriter writer(description);

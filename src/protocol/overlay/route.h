@@ -31,6 +31,12 @@ struct Route {
 
 inline std::string_view get_host(std::string_view address) { return address.substr(0, address.rfind(':')); }
 
+// Counts the levels below `route`, along its first children.
+size_t get_height(const Route& route);
+// Returns the daemons of `route`, itself included, that lead to `targets` and that it reaches without leaving
+// its host.
+RangeSet find_colocated_daemons(const Route& route, const RangeSet& targets);
+
 // Computes `nodes` and `digest` from the other fields.
 RoutePointer seal_route(Route route);
 

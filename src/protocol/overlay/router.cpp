@@ -1,7 +1,6 @@
 #include "protocol/overlay/router.h"
 
 #include <algorithm>
-#include <span>
 
 #include "base/common/event_log.h"
 
@@ -10,17 +9,8 @@ namespace {
 
 // Each level keeps this fraction of the remaining time for the reply's way back.
 constexpr int kTimeLimitMarginDivisor = 256;
-constexpr uint64_t kMaxLastTargetCount = 128;
-// Late nodes get this fraction of the bypass links, which leaves most of the sample to silent ones.
-constexpr size_t kLateSampleDivisor = 8;
-// A hedge of a larger operation would add to the congestion that delays its first attempt.
-constexpr size_t kMaxCongestedHedgeBytes = 4096;
-
-size_t get_height(const Route& route) {
-  size_t height = 0;
-  for (const Route* level = &route; !level->children.empty(); level = level->children.front().get()) ++height;
-  return height;
-}
+// A request to a proxy counts as this many links, because a late proxy is hedged in turn.
+constexpr size_t kProxyLinkCount = 4;
 
 NodeArguments select_arguments(const NodeArguments& arguments, const RangeSet& targets) {
   NodeArguments selected;
@@ -48,7 +38,8 @@ Router::Router(Environment& environment, Role role, const Timing& timing, const 
       on_result_(std::move(on_result)),
       on_stragglers_(std::move(on_stragglers)),
       peers_(environment, timing, session),
-      hedge_policy_(timing) {}
+      hedge_policy_(timing),
+      host_sampler_(peers_, timing) {}
 
 void Router::start_gather(GatherId id, GatherRequest request) {
   const TimePoint now = environment_.get_time();
@@ -60,6 +51,7 @@ void Router::start_gather(GatherId id, GatherRequest request) {
   Gather& gather = gathers_[id];
   gather.id = id;
   gather.pending = request.targets;
+  if (request.is_overdue) gather.overdue = request.targets;
   gather.start_time = peers_.get_running_time(now);
   gather.time_limit = request.node_deadline - now;
   if (role_ == Role::kFrontEnd && gather.time_limit > timing_.suspect_timeout && !request.is_health_check)
@@ -92,13 +84,22 @@ void Router::dispatch_to_peer(Gather& gather, const RoutePointer& route, const R
   Peer& peer = peers_.use_peer(route);
   const bool is_relay = route->role == Role::kRelay;
   if (role_ == Role::kFrontEnd && !is_relay) gather.dialed |= targets;
-  if (is_usable(gather, peer)) {
+  // A lost relay gets the attempt through which the nodes of its host are awaited.
+  if (is_usable(gather, peer) ||
+      (peer.monitor.is_silent() &&
+       sample_host(gather, route, find_colocated_daemons(*route, targets) & targets))) {
     const size_t index = gather.attempts.size();
     send_request(gather, route, peer, targets);
     const bool needs_hedge = is_relay && (peer.monitor.is_silent() ||
                                           (peer.is_bypassed && !may_be_in_transit(gather, peer, *route, {})));
-    if (needs_hedge && bypass_relay(gather, route, targets)) gather.attempts[index].is_hedged = true;
+    if (!needs_hedge) return;
+    const RangeSet hedged = select_hedge_targets(gather, index, targets);
+    if (!hedged.empty() && bypass_relay(gather, route, hedged)) {
+      gather.attempts[index].is_hedged = true;
+      gather.attempts[index].withheld = targets - hedged;
+    }
   } else if (is_relay) {
+    if (peer.monitor.is_late() && !gather.request.is_recheck) gather.overdue |= targets;
     bypass_relay(gather, route, targets);
   } else if (peer.monitor.has_failed()) {
     gather.refused |= targets;
@@ -108,15 +109,19 @@ void Router::dispatch_to_peer(Gather& gather, const RoutePointer& route, const R
 bool Router::bypass_relay(Gather& gather, const RoutePointer& route, const RangeSet& targets,
                           bool is_urgent) {
   if (targets.empty()) return true;
+  const size_t peer_count = peers_.get_peer_count();
   if (!peers_.reserve_peers(*route, targets, timing_.max_bypass_link_count)) {
     // Relays with different plans can form a cycle.
     Peer* proxy = gather.request.proxy_depth < kMaxTreeDepth ? peers_.choose_proxy(*route) : nullptr;
     if (proxy != nullptr) {
       send_request(gather, route, *proxy, targets);
+      hedge_policy_.record_links(environment_.get_time(), kProxyLinkCount);
       return true;
     }
     if (role_ != Role::kFrontEnd || !reserve_front_end_links(route, targets, is_urgent)) return false;
   }
+  hedge_policy_.record_links(environment_.get_time(),
+                             peers_.get_peer_count() - std::min(peer_count, peers_.get_peer_count()));
   // All levels of a lost host are bypassed in this call. They still get the request, in case it is not lost.
   if (is_host_lost(gather, route)) {
     for (const RoutePointer& child : route->children) {
@@ -166,6 +171,8 @@ void Router::send_request(Gather& gather, const RoutePointer& route, Peer& peer,
                        .operation = gather.request.operation,
                        .proxy_depth = is_proxy ? gather.request.proxy_depth + 1 : 0,
                        .is_host_lost = is_proxy && is_host_lost(gather, route),
+                       .is_overdue = is_proxy && gather.overdue.includes(targets),
+                       .skips_stragglers = gather.request.skips_stragglers,
                        .send_time = now.time_since_epoch(),
                        .expiry = gather.request.expiry});
   gather.attempts.push_back({.route = route,
@@ -224,8 +231,10 @@ void Router::handle_reply(Peer& peer, Reply& reply) {
   // A reply counts only on the link of its attempt: attempt IDs restart with each incarnation of a parent.
   if (attempt.link != peer.link) return;
   if (attempt.route->role == Role::kRelay) {
-    hedge_policy_.record_silence(peer.reply_time -
-                                 (attempt.has_reply ? previous_reply_time : attempt.send_time));
+    const Duration silence = peer.reply_time - (attempt.has_reply ? previous_reply_time : attempt.send_time);
+    hedge_policy_.record_silence(silence);
+    if (role_ == Role::kFrontEnd && peer.monitored_route && silence > 2 * timing_.get_keepalive_interval())
+      late_relays_.insert(peer.daemon->id);
     attempt.has_reply = true;
   } else if (gather.sample.includes(reply.result.covered)) {
     cut_off_nodes_ |= reply.result.covered;
@@ -301,65 +310,6 @@ void Router::retry_deferred_targets(Gather& gather) {
   deliver_result(gather, {}, targets);
 }
 
-// Invariant: a relay's failure to reach a node may be the relay's own, so the front end tries too. A lost
-// rack costs it only a bounded sample of links. The other nodes count as failed once the whole sample has.
-RangeSet Router::confirm_failures(Gather& gather, const RangeSet& targets) {
-  const RangeSet doubted = targets - gather.dialed;
-  if (role_ != Role::kFrontEnd || gather.request.is_recheck || doubted.empty()) return {};
-  dial_sample(gather, *gather.request.route, doubted);
-  const bool is_undecided = std::ranges::any_of(gather.attempts, [&](const Attempt& attempt) {
-    return !attempt.awaited.empty() && gather.sample.contains(attempt.route->id) &&
-           !peers_.use_peer(attempt.route).monitor.is_silent();
-  });
-  return is_undecided ? doubted - gather.dialed : RangeSet();
-}
-
-bool Router::dial_sample(Gather& gather, const Route& route, const RangeSet& targets, bool are_late) {
-  for (const RoutePointer& child : route.children) {
-    const RangeSet nodes = child->nodes & targets;
-    if (nodes.empty()) continue;
-    if (child->role == Role::kRelay) {
-      if (!dial_sample(gather, *child, nodes, are_late)) return false;
-    } else if (are_late) {
-      if (!peers_.reserve_peer(child, timing_.max_bypass_link_count / kLateSampleDivisor)) return false;
-      gather.late_sample |= nodes;
-      dispatch_to_peer(gather, child, nodes);
-    } else {
-      // The links of bypasses and of other operations show nothing about these nodes, so one is always tried.
-      if (!peers_.reserve_peer(child, timing_.max_bypass_link_count / 2) && !gather.sample.empty())
-        return false;
-      gather.sample |= nodes;
-      dispatch_to_peer(gather, child, nodes);
-    }
-  }
-  return true;
-}
-
-// A node that waits for a slow member replies at its deadline, which leaves no time to bypass a relay. So the
-// front end asks the lowest level of the tree that has few enough daemons with pending nodes.
-void Router::hedge_last_targets(Gather& gather) {
-  const RangeSet targets = gather.pending - gather.stragglers.silent - gather.stragglers.late;
-  std::vector<RoutePointer> level{gather.request.route};
-  for (bool has_relay = true; has_relay;) {
-    has_relay = false;
-    std::vector<RoutePointer> next_level;
-    for (const RoutePointer& route : level) {
-      if (route->role == Role::kNode) next_level.push_back(route);
-      for (const RoutePointer& child : route->children) {
-        if ((child->nodes & targets).empty()) continue;
-        next_level.push_back(child);
-        has_relay |= child->role == Role::kRelay;
-      }
-    }
-    if (next_level.size() > kMaxLastTargetCount) break;
-    level = std::move(next_level);
-  }
-  for (const RoutePointer& route : level) {
-    if (route != gather.request.route && std::ranges::count(gather.attempts, route, &Attempt::route) == 0)
-      dispatch_to_peer(gather, route, route->nodes & targets);
-  }
-}
-
 void Router::deliver_result(Gather& gather, PartialResult result, const RangeSet& candidates) {
   gather.pending -= result.covered;
   gather.sample -= result.covered;
@@ -381,7 +331,9 @@ void Router::retry_failed_attempts(Gather& gather) {
     Attempt& attempt = gather.attempts[index];
     if (attempt.awaited.empty()) continue;
     const Peer& peer = peers_.use_peer(attempt.get_receiver());
-    if (peer.link == attempt.link && is_usable(gather, peer)) continue;
+    const bool awaits_host =
+        attempt.has_sample && peer.monitor.is_silent() && (!attempt.is_hedged || !attempt.withheld.empty());
+    if (peer.link == attempt.link && (is_usable(gather, peer) || awaits_host)) continue;
     ++counters_.retry_count;
     if (attempt.route->role == Role::kRelay && peer.health != Health::kUp)
       log_event("bypassing the relay at {}, which is {}", peer.daemon->address, get_health_name(peer.health));
@@ -390,156 +342,6 @@ void Router::retry_failed_attempts(Gather& gather) {
     retried |= targets;
   }
   deliver_result(gather, {}, retried);
-}
-
-// Invariant: a node is a straggler only if each attempt that has a current view of it says so. A relay's view
-// is current while its keepalives arrive, so a relay that is cut off is no witness.
-void Router::update_stragglers(Gather& gather) {
-  if (gather.pending.empty()) return;
-  const Duration now = peers_.get_running_time();
-  Stragglers stragglers;
-  RangeSet responsive;
-  for (const Attempt& attempt : gather.attempts) {
-    if (attempt.awaited.empty() && !attempt.is_hedged) continue;
-    const Peer& peer = peers_.use_peer(attempt.get_receiver());
-    const NodeId id = peer.daemon->id;
-    if (peer.monitor.is_silent()) {
-      stragglers.silent.insert(id);
-    } else if (peer.daemon->role == Role::kNode) {
-      // A node that is known to be late counts as responsive only after a message.
-      if (gather.late_sample.contains(id) && !peer.monitor.is_late() &&
-          peer.monitor.get_message_time() <= attempt.send_time)
-        continue;
-      (peer.monitor.is_late() ? stragglers.late : responsive).insert(id);
-    } else if (attempt.has_reply && !attempt.awaited.empty() &&
-               now - attempt.get_progress_time(peer) < timing_.hedge_delay) {
-      stragglers.silent |= attempt.stragglers.silent;
-      stragglers.late |= attempt.stragglers.late;
-      responsive |= attempt.awaited - attempt.stragglers.silent - attempt.stragglers.late;
-    }
-  }
-  if (!stragglers.empty()) {
-    responsive |= gather.request.targets - gather.pending;
-    stragglers.late -= responsive;
-    stragglers.silent -= responsive | stragglers.late;
-    const RangeSet undialed = (stragglers.silent & gather.pending) - gather.dialed;
-    stragglers.silent -= confirm_failures(gather, undialed);
-    stragglers.silent -= undialed & gather.dialed;  // The next tick has the evidence of their new attempts.
-    // A relay whose own firewall drops its output can take a healthy node for late.
-    if (role_ == Role::kFrontEnd && !gather.request.is_recheck &&
-        now - gather.start_time >= timing_.heartbeat_interval)
-      dial_sample(gather, *gather.request.route, stragglers.late - gather.dialed, /*are_late=*/true);
-  }
-  // Invariant: the front end's own loss of the network is no evidence about a daemon. If all daemons are
-  // silent, only its own children fail, as if they were late.
-  if (role_ == Role::kFrontEnd && !stragglers.silent.empty() && !peers_.check_connectivity()) {
-    const RangeSet silent = std::exchange(stragglers.silent, {});
-    for (const RoutePointer& child : gather.request.route->children) {
-      if (gather.request.is_health_check && child->role == Role::kNode)
-        stragglers.late |= child->nodes & silent;
-    }
-  }
-  if (stragglers == gather.stragglers) return;
-  gather.stragglers = std::move(stragglers);
-  on_stragglers_(gather.id, gather.stragglers);
-}
-
-// A node with a slow member responds to the probe, and gets the next one later.
-void Router::probe_awaited_peers(Gather& gather) {
-  const Duration now = peers_.get_running_time();
-  const Duration min_node_delay = std::min(timing_.hedge_delay / 2, gather.time_limit / 4);
-  for (const Attempt& attempt : gather.attempts) {
-    if (attempt.awaited.empty()) continue;
-    Peer& peer = peers_.use_peer(attempt.get_receiver());
-    peer.is_awaited = true;
-    const Duration delay = peer.daemon->role == Role::kRelay
-                               ? timing_.get_keepalive_interval() * 3 / 2
-                               : std::max(min_node_delay, (now - attempt.send_time) / 2);
-    const Duration quiet_time = now - std::max(attempt.send_time, peer.monitor.get_message_time());
-    // Probes add to the load that may be the cause of the delay.
-    if (!peer.monitor.has_probe() &&
-        (!peer.monitor.has_response() || quiet_time >= delay + peers_.get_load_delay()))
-      peers_.send_heartbeat(peer);
-  }
-}
-
-// Each level of hung relays gets an equal share of the time limit, and the nodes two shares.
-bool Router::is_overdue(const Gather& gather, const Route& route, Duration silence) const {
-  if (gather.time_limit <= timing_.suspect_timeout) return false;
-  const Duration time_limit = gather.request.node_deadline - environment_.get_time() + silence;
-  return silence >=
-         std::max(2 * timing_.hedge_delay, time_limit / static_cast<int64_t>(get_height(route) + 2));
-}
-
-// A hedge would fetch contents twice over a slow or distant link. The copy that loses stays queued there,
-// outside the fetch window, and the replies to other clients wait behind it.
-bool Router::may_be_in_transit(const Gather& gather, const Peer& peer, const Route& route,
-                               Duration silence) const {
-  if (!gather.request.is_fetch || gather.time_limit <= timing_.suspect_timeout ||
-      is_overdue(gather, route, silence))
-    return false;
-  // Its reply may also be queued behind those to earlier requests.
-  const Duration link_silence = std::min(silence, peers_.get_running_time() - peer.reply_time);
-  return link_silence + timing_.hedge_delay < 3 * peers_.get_max_round_trip_time() ||
-         environment_.is_link_congested(peer.link);
-}
-
-bool Router::has_responsive_ancestor(const Gather& gather, size_t index) {
-  const RangeSet targets = gather.attempts[index].awaited & gather.pending;
-  return std::ranges::any_of(std::span(gather.attempts).first(index), [&](const Attempt& attempt) {
-    if (!attempt.is_hedged || !attempt.awaited.includes(targets)) return false;
-    const Peer& peer = peers_.use_peer(attempt.get_receiver());
-    return !peer.is_bypassed && !peer.monitor.is_silent() &&
-           peers_.get_running_time() - peer.monitor.get_message_time() < hedge_policy_.get_delay();
-  });
-}
-
-void Router::hedge_relays(Gather& gather) {
-  const TimePoint time = environment_.get_time();
-  const Duration now = peers_.get_running_time(time);
-  for (size_t index = 0, count = gather.attempts.size(); index < count; ++index) {
-    Attempt& attempt = gather.attempts[index];
-    if (attempt.awaited.empty() || attempt.route->role != Role::kRelay || attempt.is_hedged ||
-        now < attempt.next_hedge_time)
-      continue;
-    Peer& peer = peers_.use_peer(attempt.get_receiver());
-    const Duration silence = now - attempt.get_progress_time(peer);
-    if (!peer.monitor.is_silent()) {
-      const Duration delay = std::max(hedge_policy_.get_delay(), peers_.get_load_delay());
-      if (silence < delay) peers_.request_tick(time + delay - silence);
-      if (silence < delay || may_be_in_transit(gather, peer, *attempt.route, silence)) continue;
-      // Until its host has acknowledged the probe, the cause may be a queue, to which a hedge would add.
-      if (silence < timing_.hedge_delay && environment_.get_link_silence(peer.link) > Duration{}) continue;
-      if (gather.request.operation.size() > kMaxCongestedHedgeBytes &&
-          environment_.is_link_congested(peer.link)) {
-        attempt.send_time = now;
-        continue;
-      }
-    }
-    // That relay makes its own bypasses. A needless hedge would otherwise cause one for each level below it.
-    if (has_responsive_ancestor(gather, index)) continue;
-    // Load does not silence a host, and another operation's hedge has already opened the links.
-    const bool may_be_overloaded = !peer.is_bypassed && !peer.monitor.is_silent();
-    const bool is_urgent = !gather.request.is_health_check && is_overdue(gather, *attempt.route, silence);
-    if (may_be_overloaded && !hedge_policy_.can_hedge(time, is_urgent)) continue;
-    const RoutePointer route = attempt.route;
-    attempt.next_hedge_time = now + timing_.hedge_delay;
-    if (!bypass_relay(gather, route, attempt.awaited & gather.pending, is_urgent)) {
-      // The parent has other proxies.
-      if (role_ == Role::kRelay && peer.monitor.is_silent()) deliver_result(gather, {}, attempt.end());
-      continue;
-    }
-    if (may_be_overloaded) {
-      hedge_policy_.record_hedge(time, route->children.size());
-      gather.hedged_relay = route;
-      peer.lateness_start = now - silence;
-    }
-    ++counters_.hedge_count;
-    log_event("bypassing the relay at {}, which is silent for {}", peer.daemon->address,
-              format_duration(std::chrono::floor<std::chrono::milliseconds>(silence)));
-    gather.attempts[index].is_hedged = true;
-    peer.is_bypassed = true;
-  }
 }
 
 void Router::handle_link_closed(LinkId link, const Error& error) {
@@ -552,6 +354,9 @@ void Router::advance_time() {
   if (!peers_.start_tick()) return;
   for (auto& [id, gather] : gathers_) probe_awaited_peers(gather);
   peers_.check_peers();
+  host_sampler_.remove_unused_samples();
+  if (std::ranges::all_of(gathers_, [](const auto& entry) { return entry.second.stragglers.silent.empty(); }))
+    mass_silence_start_.reset();
   const TimePoint now = environment_.get_time();
   const Duration interval = timing_.get_tick_interval();
   for (auto& [id, gather] : gathers_) {

@@ -5,6 +5,7 @@
 // To bypass a relay, a daemon connects to that relay's children. Its links for this are bounded. Beyond the
 // bound, one of its child relays does so as its proxy, and without a proxy it declines the targets, which
 // leaves them to its parent. The front end keeps them, and tries again. See journal/bounded-bypass.md.
+// A relay that shares its host with many nodes is bypassed only once HostSampler shows that this can help.
 #pragma once
 
 #include <functional>
@@ -13,6 +14,7 @@
 #include <vector>
 
 #include "protocol/overlay/hedge_policy.h"
+#include "protocol/overlay/host_sampler.h"
 #include "protocol/overlay/messages.h"
 #include "protocol/overlay/peer_table.h"
 
@@ -26,8 +28,10 @@ struct GatherRequest {
   RangeSet targets;
   NodeArguments arguments;
   TimePoint node_deadline;
-  uint32_t proxy_depth = 0;  // These two are as in Request.
+  uint32_t proxy_depth = 0;  // These four are as in Request.
   bool is_host_lost = false;
+  bool is_overdue = false;
+  bool skips_stragglers = false;
   std::optional<Duration> expiry;  // As in Request, on this daemon's clock.
   bool is_health_check = false;    // The targets are not expected to respond.
   bool is_recheck = false;  // A health check of failed nodes. It does not await a link that has failed.
@@ -66,6 +70,8 @@ class Router {
 
   // Returns the nodes that have responded to the front end after their parent could not reach them.
   RangeSet take_cut_off_nodes() { return std::exchange(cut_off_nodes_, {}); }
+  // Returns the front end's children whose replies have come later than two keepalive intervals.
+  RangeSet take_late_relays() { return std::exchange(late_relays_, {}); }
   PeerTable& get_peers() { return peers_; }
   const RouterCounters& get_counters() const { return counters_; }
 
@@ -75,14 +81,18 @@ class Router {
     RoutePointer route;
     RoutePointer proxy;  // The peer, if it is not the root of `route`.
     LinkId link = kNoLink;
-    RangeSet awaited;       // Targets on which the peer has not reported.
-    RangeSet discarded;     // Targets whose reply was discarded, and is now up to the hedge.
-    Stragglers stragglers;  // From a relay's last reply.
+    RangeSet awaited;                   // Targets on which the peer has not reported.
+    RangeSet discarded;                 // Targets whose reply was discarded, and is now up to the hedge.
+    RangeSet withheld;                  // Targets on the relay's host, which its hedge has left out so far.
+    std::optional<RangeSet> colocated;  // The daemons on that host, from the first hedge on.
+    Stragglers stragglers;              // From a relay's last reply.
     Duration send_time{};
     Duration next_hedge_time{};
     bool has_reply = false;
     bool is_hedged = false;
-    AwaitedResponse response;  // Until `awaited` is empty.
+    bool has_sample = false;      // At the last check of its hedge.
+    bool is_host_silent = false;  // HostState::kSilent, which stands for all of `colocated`.
+    AwaitedResponse response;     // Until `awaited` is empty.
 
     // Once a relay has confirmed a request, each of its replies shows progress, whichever request it is for.
     Duration get_progress_time(const Peer& peer) const { return has_reply ? peer.reply_time : send_time; }
@@ -101,6 +111,7 @@ class Router {
     Duration time_limit{};  // From the start to `request.node_deadline`.
     RangeSet pending;       // Targets that the handler has not received.
     RangeSet refused;       // Targets that have refused an attempt's connection.
+    RangeSet overdue;       // Targets below a relay that is long overdue. Their hedges skip the backoff.
     Stragglers stragglers;
     std::vector<Attempt> attempts;
     RoutePointer hedged_relay;  // That of the last hedge, until its outcome is known.
@@ -108,6 +119,8 @@ class Router {
     RangeSet dialed;        // Targets that it has tried to reach by itself.
     RangeSet sample;        // Those that it has dialed in `confirm_failures`, and that have not responded.
     RangeSet late_sample;   // Those that it has dialed because a relay has reported them as late.
+    RangeSet lasting_late;  // Nodes that relays have reported as late ever since `lateness_start`.
+    Duration lateness_start{};
     RangeSet deferred;      // Targets that no attempt awaits, without evidence that they have failed.
     Duration retry_time{};  // For `deferred`.
     TimePoint last_hedge_time = kNever;  // See `hedge_last_targets`.
@@ -131,19 +144,34 @@ class Router {
   // Returns those of the abandoned `targets` that cannot be tried again.
   RangeSet retry_abandoned_targets(Gather& gather, RangeSet targets);
   void retry_deferred_targets(Gather& gather);
-  // Returns those of `targets` on which a relay's evidence does not count yet.
-  RangeSet confirm_failures(Gather& gather, const RangeSet& targets);
-  // Returns false when it has run out of links. `are_late` keeps the nodes out of `gather.sample`.
-  bool dial_sample(Gather& gather, const Route& route, const RangeSet& targets, bool are_late = false);
   void handle_reply(Peer& peer, Reply& reply);
   // Passes `result` to the handler, and gives up those of `candidates` that no attempt awaits.
   void deliver_result(Gather& gather, PartialResult result, const RangeSet& candidates);
   void retry_failed_attempts(Gather& gather);
-  void update_stragglers(Gather& gather);
+
+  // In router_stragglers.cpp.
   void probe_awaited_peers(Gather& gather);
+  void update_stragglers(Gather& gather);
+  Stragglers collect_stragglers(const Gather& gather);
+  void confirm_stragglers(Gather& gather, Stragglers& stragglers);
+  // Returns those of `targets` on which a relay's evidence does not count yet.
+  RangeSet confirm_failures(Gather& gather, const RangeSet& targets);
+  // Dials `targets` until `max_link_count` links await a response, and adds them to `sample`. Returns false
+  // at that bound.
+  bool dial_sample(Gather& gather, const Route& route, const RangeSet& targets, size_t max_link_count,
+                   RangeSet& sample);
+
+  // In router_hedges.cpp.
+  void hedge_relays(Gather& gather);
+  bool is_hedge_due(Gather& gather, size_t index);
+  void hedge_attempt(Gather& gather, size_t index);
+  // Starts a sample of the host of `route`, if it needs one for its `colocated` nodes. Returns whether it has
+  // one.
+  bool sample_host(const Gather& gather, const RoutePointer& route, const RangeSet& colocated);
+  // Returns those of `targets` that a hedge may take now.
+  RangeSet select_hedge_targets(Gather& gather, size_t index, const RangeSet& targets);
   // Returns whether a relay above that of the attempt has responded again since it was bypassed.
   bool has_responsive_ancestor(const Gather& gather, size_t index);
-  void hedge_relays(Gather& gather);
   void hedge_last_targets(Gather& gather);
   bool may_be_in_transit(const Gather& gather, const Peer& peer, const Route& route, Duration silence) const;
   // Returns whether the operation can wait no longer for the root of `route`, which sends nothing.
@@ -156,8 +184,11 @@ class Router {
   StragglerHandler on_stragglers_;
   PeerTable peers_;
   HedgePolicy hedge_policy_;
+  HostSampler host_sampler_;
+  std::optional<Duration> mass_silence_start_;  // See `confirm_stragglers`. It ends with all silence.
   std::map<GatherId, Gather> gathers_;
   RangeSet cut_off_nodes_;
+  RangeSet late_relays_;
   RouterCounters counters_;
 };
 

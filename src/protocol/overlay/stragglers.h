@@ -9,10 +9,13 @@ namespace tgfs {
 struct Stragglers {
   RangeSet silent;  // Nodes and relays whose hosts acknowledge nothing.
   RangeSet late;    // Nodes that leave a probe unanswered although their hosts acknowledge it.
+  // Nodes without evidence of their own yet, below a relay that is silent or long overdue; and the latter
+  // relays.
+  RangeSet unobserved;
 
-  bool empty() const { return silent.empty() && late.empty(); }
+  bool empty() const { return silent.empty() && late.empty() && unobserved.empty(); }
   bool operator==(const Stragglers&) const = default;
-  TGFS_FIELDS(silent, late)
+  TGFS_FIELDS(silent, late, unobserved)
 };
 
 }  // namespace tgfs

@@ -357,8 +357,16 @@ RoutePointer TreePlan::repair_tree(Roster& roster) {
   const auto entries = roster.get_entries();
   std::vector<NodeId> orphans;
   for (const NodeId relay : relays_) {
-    if (entries[relay].has_failed())
+    if (entries[relay].has_failed()) {
       std::ranges::copy(healthy_children_.get_children(relay), std::back_inserter(orphans));
+    } else if (slow_relays_.contains(relay)) {
+      // A child on the same host is as slow, and its move would send more messages through that host's
+      // network.
+      std::ranges::copy_if(
+          healthy_children_.get_children(relay), std::back_inserter(orphans), [&](NodeId id) {
+            return get_host(entries[id].identity.address) != get_host(entries[relay].identity.address);
+          });
+    }
   }
   cut_off_daemons_.for_each([&](uint64_t id) {
     const NodeId parent = healthy_tree_.parents[id];
@@ -366,8 +374,11 @@ RoutePointer TreePlan::repair_tree(Roster& roster) {
       orphans.push_back(static_cast<NodeId>(id));
   });
   std::ranges::sort(orphans);
+  orphans.erase(std::unique(orphans.begin(), orphans.end()), orphans.end());
+  std::vector<NodeId> adopters = relays_;
+  std::erase_if(adopters, [this](NodeId id) { return slow_relays_.contains(id); });
   const std::vector<NodeId> old_parents =
-      std::exchange(parents_, OrphanMover(roster, fan_out_, healthy_tree_).move_orphans(orphans, relays_));
+      std::exchange(parents_, OrphanMover(roster, fan_out_, healthy_tree_).move_orphans(orphans, adopters));
   children_.build_lists(parents_, vertices_);
   is_stale_.assign(parents_.size(), false);
   const auto invalidate_routes = [&](NodeId id) {

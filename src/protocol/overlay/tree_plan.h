@@ -30,6 +30,9 @@ class TreePlan {
   RoutePointer plan_tree(Roster& roster);
   // The same, if only health has changed since `plan_tree`. It reads only the entries of relays and orphans.
   RoutePointer repair_tree(Roster& roster);
+  // In later plans, `relays` adopt no orphan, and their children on other hosts move as in step 3. Returns
+  // whether the set has changed.
+  bool set_slow_relays(const RangeSet& relays) { return std::exchange(slow_relays_, relays) != relays; }
 
   struct Subtree {
     uint32_t child_count = 0;
@@ -70,6 +73,7 @@ class TreePlan {
   HealthyTree healthy_tree_;
   ChildLists healthy_children_;
   std::vector<NodeId> relays_;
+  RangeSet slow_relays_;
   RangeSet cut_off_daemons_;     // They avoid some parent.
   RangeSet changed_daemons_;     // Those whose entries have changed since the last route.
   std::vector<NodeId> parents_;  // After step 3.

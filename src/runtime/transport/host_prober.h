@@ -9,7 +9,6 @@
 #include <string>
 #include <vector>
 
-#include "base/common/file_descriptor.h"
 #include "runtime/transport/event_loop.h"
 #include "runtime/transport/socket_address.h"
 
@@ -20,6 +19,8 @@ namespace tgfs {
 //
 // A queue holds probes too. So a host is probed only after another one, the reference, has answered in time,
 // and after the delay of the queues that recent probes have met.
+//
+// It has no I/O and reads no clock, so the deterministic simulator runs it too.
 class HostProber {
  public:
   // A longer silence has outlasted TCP's own retransmissions, and may be that of only one connection.
@@ -28,6 +29,8 @@ class HostProber {
   static constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(250);
   static constexpr Duration kConfirmationTime = std::chrono::milliseconds(12);
   static constexpr size_t kMaxSocketCount = 12;
+  // Further sockets, of probes that have timed out and may still get a response.
+  static constexpr size_t kMaxExpiredSocketCount = 4;
 
   struct LinkSilence {
     SocketAddress peer;
@@ -42,12 +45,24 @@ class HostProber {
   // Returns the connected daemons of other hosts than this one, the most recent sender first.
   using ReferenceSource = std::function<std::vector<Reference>()>;
 
-  HostProber(EventLoop& loop, const SocketAddress& own_address, ReferenceSource list_references);
+  // Returns the round trip time of a probe once its host has responded. Destruction closes the socket.
+  using ProbeSocket = std::function<std::optional<Duration>()>;
+  struct System {
+    std::function<TimePoint()> get_time;
+    std::function<std::unique_ptr<Timer>(std::function<void()> on_expiry)> create_timer;
+    std::function<ProbeSocket(const SocketAddress& peer)> start_probe;  // Returns null on an error.
+    ReferenceSource list_references;
+  };
+
+  explicit HostProber(System system);
+
+  // Returns LinkSilence::normal_duration.
+  static Duration get_normal_silence(bool is_connecting, Duration round_trip_time);
 
   // Returns the part of `link.duration` for which the peer's host has been silent too. That exceeds
   // `link.normal_duration` by more than kConfirmationTime only once `is_silent`. This call starts the probes.
   Duration confirm_silence(const LinkSilence& link);
-  // Returns whether several probes in a row have failed, or the first one awaits a socket.
+  // Returns whether several probes in a row have failed, or one has and the next awaits a socket.
   bool is_silent(const SocketAddress& peer) const;
   bool has_responded_since(const SocketAddress& peer, TimePoint time) const;
   // The host of `peer` has acknowledged other output than a probe.
@@ -62,10 +77,11 @@ class HostProber {
     SocketAddress address;
     Duration timeout{};
     TimePoint send_time;
-    FileDescriptor socket;  // While the probe is pending.
+    ProbeSocket socket;  // While the probe is pending.
   };
   struct Host {
     Probe probe;
+    Probe expired_probe;                         // The oldest one that has timed out within kMaxQueueDelay.
     TimePoint response_time = TimePoint::min();  // When the last probe that got a response was sent.
     TimePoint use_time;
     int failure_count = 0;  // Since `response_time`.
@@ -74,7 +90,11 @@ class HostProber {
     bool needs_reference = false;
   };
 
+  // Returns the key in `hosts_` of the peer's host, or of the peer alone.
+  std::string choose_key(const LinkSilence& link, TimePoint now) const;
+  const Host* find_entry(const std::string& key) const;
   const Host* find_host(const SocketAddress& peer) const;
+  static void check_expired_probe(Host& host, TimePoint now);
   bool send_probe(Probe& probe, TimePoint now);
   void measure_queue_delay(const LinkSilence& link, TimePoint now);
   void check_queue_probe(TimePoint now);
@@ -83,8 +103,7 @@ class HostProber {
   void check_probes();
   void update_timer();
 
-  SocketAddress own_address_;
-  ReferenceSource list_references_;
+  System system_;
   std::map<std::string, Host> hosts_;
   bool has_silent_hosts_ = false;
   Probe reference_probe_;

@@ -12,9 +12,9 @@
 #include "runtime/transport/background_sender.h"
 #include "runtime/transport/connector.h"
 #include "runtime/transport/datagram_socket.h"
-#include "runtime/transport/host_prober.h"
 #include "runtime/transport/link.h"
 #include "runtime/transport/loss_repair.h"
+#include "runtime/transport/probe_system.h"
 #include "runtime/transport/tcp_socket.h"
 #include "runtime/transport/worker_pool.h"
 
@@ -29,9 +29,6 @@ constexpr Duration kBacklogScanInterval = std::chrono::milliseconds(50);
 constexpr Duration kBacklogMemory = std::chrono::milliseconds(500);
 // A peer whose message pauses for longer may itself be paused.
 constexpr Duration kMaxReceiveGap = std::chrono::seconds(2);
-// Linux delays an acknowledgment by up to 40 ms, but never that of a SYN.
-constexpr Duration kMaxAcknowledgmentDelay = std::chrono::milliseconds(45);
-constexpr Duration kMaxAcceptDelay = std::chrono::milliseconds(2);
 // A daemon that is cut off would otherwise hold two descriptors for each link.
 constexpr size_t kMaxSpareConnectionCount = 16;
 constexpr int kMaxPortAttemptCount = 8;
@@ -171,8 +168,7 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver, pr
     if (link == nullptr) return {};
     const Duration silence = get_link_silence(id);
     const Duration round_trip_time = repair_.estimate_round_trip_time(*link);
-    const Duration normal_silence =
-        (connectors_.contains(id) ? kMaxAcceptDelay : kMaxAcknowledgmentDelay) + round_trip_time;
+    const Duration normal_silence = HostProber::get_normal_silence(connectors_.contains(id), round_trip_time);
     const auto peer = silence > normal_silence ? find_peer_address(*link) : std::nullopt;
     const Duration host_silence =
         peer ? prober_.confirm_silence({*peer, silence, normal_silence, round_trip_time}) : silence;
@@ -388,7 +384,8 @@ class TlsEnvironmentImpl final : public TlsEnvironment, private LinkObserver, pr
   std::map<LinkId, Connector> connectors_;
   std::string datagram_address_;
   LossRepair repair_;
-  HostProber prober_{loop_, config_.listen_address, [this] { return list_references(); }};
+  HostProber prober_{
+      create_probe_system(loop_, config_.listen_address, [this] { return list_references(); })};
   std::vector<LinkId> retried_links_;  // Those that may have a spare connection, oldest first.
   BackgroundSender background_sender_{loop_};
   std::optional<WorkerPool> workers_;

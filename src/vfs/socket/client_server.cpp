@@ -1,5 +1,7 @@
 #include "vfs/socket/client_server.h"
 
+#include <sys/resource.h>
+
 #include <filesystem>
 
 #include "base/common/child_process.h"
@@ -17,6 +19,15 @@ constexpr Duration kAcceptRetryInterval = std::chrono::milliseconds(100);
 
 // Less than a named group takes, so that a client can connect to remove one.
 constexpr uint64_t kConnectionBytes = 2 << 10;
+
+// Invariant: clients leave the highest descriptors to the links that bypass relays. Linux assigns the lowest
+// one that is free.
+bool is_reserved_descriptor(int descriptor) {
+  constexpr rlim_t kMaxReservedCount = 1024;
+  rlimit limit{};
+  return getrlimit(RLIMIT_NOFILE, &limit) == 0 &&
+         std::cmp_greater_equal(descriptor, limit.rlim_cur - std::min(limit.rlim_cur / 4, kMaxReservedCount));
+}
 
 constexpr Duration kOwnerCheckInterval = std::chrono::milliseconds(500);
 
@@ -70,15 +81,17 @@ class SocketServer final : public ClientServer {
     };
     if (!spare_descriptor_) spare_descriptor_ = FileDescriptor(::open("/", O_PATH | O_CLOEXEC));
     FileDescriptor socket = accept_socket();
+    const auto refuse_socket = [this](const FileDescriptor& refused) {
+      refuse_connection(
+          refused.get(),
+          {EMFILE, fmt::format("the front end has no descriptors left beside its {} client connections",
+                               connections_.size())});
+    };
     if (!socket && errno == EMFILE && spare_descriptor_) {
       spare_descriptor_.reset();
-      if (const FileDescriptor refused = accept_socket()) {
-        return refuse_connection(
-            refused.get(),
-            {EMFILE, fmt::format("the front end has no descriptors left beside its {} client connections",
-                                 connections_.size())});
-      }
+      if (const FileDescriptor refused = accept_socket()) return refuse_socket(refused);
     }
+    if (socket && is_reserved_descriptor(socket.get())) return refuse_socket(socket);
     if (!socket) {
       if (errno == EAGAIN) return;
       watch_->set_interest(false, false);

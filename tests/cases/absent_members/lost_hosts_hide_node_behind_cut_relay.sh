@@ -3,7 +3,6 @@
 # relays cannot reach sim127, which the front end can. sim127 is absent for seconds.
 # user: root
 # packages: nftables
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 
@@ -38,4 +37,4 @@ for _ in {1..16}; do
   has_output '^missing_members: 0-(3|95)$' || absence_count=$((absence_count + 1))
   sleep 0.5
 done
-check_known_issue expect_equal 'results without sim127, of 16' 0 "$absence_count"
+expect_equal 'results without sim127, of 16' 0 "$absence_count"

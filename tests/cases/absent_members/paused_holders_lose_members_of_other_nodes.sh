@@ -4,7 +4,6 @@
 # order of their IDs, for 250 ms each, and does not reach a healthy one within the timeout. The result has no member at
 # all. The slow link only widens the window.
 # user: root
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 
@@ -34,4 +33,4 @@ with tgfs.Session() as session, session.open("jobs/job/@all/stack") as group:
     print("healthy members that are ok:", sum(rank >= 32 for rank in result.members.ok))
 END
 run_command python3 client.py $((trigger ? 32 : 1))
-check_known_issue expect_output 'ok: 64$'
+expect_output 'ok: 64$'

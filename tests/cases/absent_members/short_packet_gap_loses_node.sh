@@ -3,7 +3,6 @@
 # dropped for 1.6 s. A read with `timeout=30s` gives it up after 1 s.
 # user: root
 # packages: nftables
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 
@@ -13,4 +12,4 @@ nft "table ip cut { chain inbound { type filter hook input priority 0
   ip daddr ${address%:*} th dport ${address#*:} drop; }; }"
 { sleep "$( ((trigger)) && echo 1.6 || echo 0.3)"; nft delete table ip cut; } &
 run_tgfs read jobs/sim/@all:timeout=30s:filter=count/status
-check_known_issue expect_output '^complete'
+expect_output '^complete'

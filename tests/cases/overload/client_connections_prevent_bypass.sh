@@ -2,7 +2,6 @@
 # A crashed relay costs no member. With a hard `ulimit -n` of 1,024, the front end accepts idle client connections until
 # it has no descriptor left. When a relay then crashes, the front end cannot connect to that relay's nodes, and a read
 # of a client that was connected before lacks them. With trigger=0 there are 500 connections.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 (ulimit -n 1024; start_session --simulate 200)
@@ -26,4 +25,4 @@ os.kill(int(sys.argv[2]), signal.SIGKILL)
 result = group.read()
 print("after the crash:", result, result.errors)
 END
-check_known_issue expect_output '^after the crash: complete'
+expect_output '^after the crash: complete'

@@ -83,13 +83,13 @@ TEST_F(BypassTest, IsolatedRelayKeepsFewLinksAndRecovers) {
 }
 
 TEST_F(BypassTest, LevelsOfAnIsolatedMachineAreProbedTogether) {
-  for (const Duration timeout : {5s, 60s}) {
+  for (const auto& [timeout, max_wait] : {std::pair(5s, 1300ms), {60s, 10425ms}}) {
     Group& group = open_group({.timeout = timeout});
     expect_absent_members(group, "", 2s);
-    network_.isolate_hosts(get_machine(), 7s);
+    network_.isolate_hosts(get_machine(), max_wait + 5700ms);
     const TimePoint start_time = scheduler_.get_time();
     EXPECT_EQ(read_absent_members(group), "0-21");
-    EXPECT_LT(scheduler_.get_time() - start_time, 1300ms);
+    EXPECT_LT(scheduler_.get_time() - start_time, max_wait);
     expect_absent_members(group, "0-21", 5s);
     EXPECT_LE(take_max_link_count(), kMaxLinkCount);
     scheduler_.run_for(1s + kRecoveryTime);

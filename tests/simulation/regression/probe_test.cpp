@@ -44,6 +44,36 @@ TEST_F(ProbeTest, HungNodeDoesNotUseUpALongTimeout) {
   EXPECT_LT(get_latency(read), 10500ms);
 }
 
+TEST_F(ProbeTest, LongTimeoutAwaitsASilentNodeOnce) {
+  Group& group = open_group({.timeout = 30s});
+  network_.isolate_hosts({kNode0}, 4s);
+  EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15");
+  scheduler_.run_for(10s);
+  network_.isolate_hosts({kNode0}, 1min);
+  for (const Duration max_latency : {6200ms, 50ms}) {
+    const Operation& read = recorder_.read_group(group);
+    EXPECT_EQ(get_outcomes(read), "ok=2-15 timed_out=0-1");
+    EXPECT_LT(get_latency(read), max_latency);
+  }
+}
+
+TEST_F(ProbeTest, LongTimeoutAwaitsASuspectNodeOnce) {
+  Group& ordinary_group = open_group();
+  Group& group = open_group({.timeout = 60s});
+  pause_daemon(kNode0);
+  EXPECT_EQ(get_outcomes(recorder_.read_group(ordinary_group)), "ok=2-15 timed_out=0-1");
+  scheduler_.schedule_after(5s, [this] { resume_daemon(kNode0); });
+  EXPECT_EQ(get_outcomes(recorder_.read_group(group)), "ok=0-15");
+  scheduler_.run_for(10s);
+  pause_daemon(kNode0);
+  scheduler_.run_for(7s);
+  for (const Duration max_latency : {5000ms, 50ms}) {
+    const Operation& read = recorder_.read_group(group);
+    EXPECT_EQ(get_outcomes(read), "ok=2-15 timed_out=0-1");
+    EXPECT_LT(get_latency(read), max_latency);
+  }
+}
+
 TEST_F(ProbeTest, StarvedNodeWithASlowMemberIsAwaited) {
   Group& group = open_group({.timeout = 60s});
   get_process(0).delay = 30s;

@@ -17,6 +17,8 @@ Cluster::Cluster(Scheduler& scheduler, const ClusterOptions& options)
     hosts_.push_back({fmt::format("relay{}", relay)});
   for (uint32_t node = 0; node < options.model.node_count; ++node) hosts_.push_back({get_node_name(node)});
   for (HostIndex host = 0; host < hosts_.size(); ++host) hosts_by_name_[hosts_[host].name] = host;
+  for (HostIndex host = 1; options.machine_count > 0 && host < hosts_.size(); ++host)
+    network_.set_machine(host, get_machine(host));
   if (options.has_preferred_parents) assign_preferred_parents();
 }
 
@@ -74,6 +76,16 @@ void Cluster::crash_daemon(HostIndex host, bool should_notify_peers) {
   get_daemon(host).crash(should_notify_peers);
   if (host != kFrontEndHost) free_addresses_.push_back(hosts_[host].address);
   if (get_role(host) == Role::kNode) model_.cancel_stuck_writes(host - get_node_host(0));
+}
+
+void Cluster::pause_machine(uint32_t machine, Duration duration, bool includes_kernel) {
+  const std::set<HostIndex> hosts = get_machine_hosts({machine});
+  if (includes_kernel) network_.stall_hosts(hosts, duration);
+  for (const HostIndex host : hosts) {
+    DaemonProcess& daemon = get_daemon(host);
+    daemon.pause();
+    scheduler_.schedule_after(duration, [&daemon] { daemon.resume(); });
+  }
 }
 
 void Cluster::wait_until_healthy(Duration timeout) {

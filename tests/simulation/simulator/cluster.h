@@ -58,6 +58,8 @@ class Cluster {
   // Each save of the roster during the next `duration` writes half of an appended update, and fails.
   void fail_roster_saves(Duration duration) { save_failure_end_time_ = scheduler_.get_time() + duration; }
   void crash_daemon(HostIndex host, bool should_notify_peers = true);
+  // With `includes_kernel`, as when a hypervisor withholds the processors, the machine answers no packet.
+  void pause_machine(uint32_t machine, Duration duration, bool includes_kernel);
   // Reports a violation unless the topology shows exactly the live daemons as up within `timeout`.
   void wait_until_healthy(Duration timeout);
 
@@ -65,6 +67,7 @@ class Cluster {
   HostIndex get_node_host(uint32_t node) const { return 1 + options_.relay_count + node; }
   // Returns the parent of `host` in the front end's topology.
   HostIndex get_parent_host(HostIndex host);
+  uint32_t get_machine(HostIndex host) const;
   std::set<HostIndex> get_machine_hosts(const std::set<uint32_t>& machines) const;
   Role get_role(HostIndex host) const;
   // Returns the latest incarnation.
@@ -88,7 +91,6 @@ class Cluster {
     DaemonProcess* process = nullptr;
   };
 
-  uint32_t get_machine(HostIndex host) const;
   void assign_preferred_parents();
   std::string choose_join_relay(HostIndex host);
   std::string allocate_address(HostIndex host);

@@ -74,7 +74,10 @@ void DaemonProcess::receive_packet(const Socket& socket, const Packet& packet) {
   if (packet.has_message()) {
     if (scheduler_.is_tracing())
       scheduler_.print_trace("  {} -> {}: {}", sender, host_, describe_message(packet.message));
-    links_.at(socket->link).is_announced = true;
+    Link& link = links_.at(socket->link);
+    link.is_announced = true;
+    link.message_time = scheduler_.get_time();
+    if (prober_ && network_.get_link_silence(socket) == Duration{}) prober_->record_message(socket);
     ++usage_.received_message_count;
     usage_.received_bytes += packet.message.size();
     run_task([&] { state_machine_->handle_message(socket->link, packet.message); });
@@ -91,11 +94,18 @@ void DaemonProcess::receive_packet(const Socket& socket, const Packet& packet) {
 void DaemonProcess::set_wakeup(TimePoint time) {
   if (std::exchange(wakeup_time_, time) == time || time == kNever) return;
   scheduler_.schedule_at(std::max(time, get_time()) - clock_offset_, [this, time] {
-    run_task([this, time] {
-      if (wakeup_time_ != time) return;
-      wakeup_time_ = kNever;
-      state_machine_->advance_time();
-    });
+    if (wakeup_time_ != time) return;
+    const TimePoint run_time = network_.reserve_wakeup(host_);
+    if (run_time == scheduler_.get_time()) return handle_wakeup(time);
+    scheduler_.schedule_at(run_time, [this, time] { handle_wakeup(time); });
+  });
+}
+
+void DaemonProcess::handle_wakeup(TimePoint time) {
+  run_task([this, time] {
+    if (wakeup_time_ != time) return;
+    wakeup_time_ = kNever;
+    state_machine_->advance_time();
   });
 }
 
@@ -159,7 +169,22 @@ bool DaemonProcess::is_host_silent(LinkId link) {
 
 Duration DaemonProcess::get_host_silence(LinkId link) {
   const Duration silence = get_link_silence(link);
-  return silence > Duration{} && network_.answers_probes(links_.at(link).socket) ? Duration() : silence;
+  if (silence == Duration{}) return {};
+  const Link& silent_link = links_.at(link);
+  if (network_.answers_probes(silent_link.socket)) return {};
+  if (!prober_) prober_ = std::make_unique<SimulatedProber>(scheduler_, network_, *this);
+  return prober_->confirm_silence(silent_link.socket, silence, silent_link.message_time == kNever);
+}
+
+std::vector<HostIndex> DaemonProcess::list_senders() const {
+  std::multimap<TimePoint, HostIndex, std::greater<>> senders;
+  for (const auto& [id, link] : links_) {
+    if (link.message_time != kNever) senders.emplace(link.message_time, link.socket.get_peer()->host);
+  }
+  std::vector<HostIndex> hosts;
+  hosts.reserve(senders.size());
+  for (const auto& [time, host] : senders) hosts.push_back(host);
+  return hosts;
 }
 
 Duration DaemonProcess::get_link_silence(LinkId link) {

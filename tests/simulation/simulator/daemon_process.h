@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "simulator/network.h"
+#include "simulator/simulated_prober.h"
 
 namespace tgfs::simulation {
 
@@ -44,6 +45,8 @@ class DaemonProcess final : public Environment {
   uint32_t get_pause_count() const { return pause_count_; }
   Usage take_usage() { return std::exchange(usage_, {}); }
   void measure_cpu_time() { is_measuring_cpu_time_ = true; }
+  // Returns the hosts that have sent a message on an open link, the most recent one first.
+  std::vector<HostIndex> list_senders() const;
   // Runs `task` on the daemon's thread: now, after a pause, or never if the daemon has ended.
   void run_task(const std::function<void()>& task);
 
@@ -75,9 +78,11 @@ class DaemonProcess final : public Environment {
     Socket socket;
     bool is_announced = false;
     uint32_t response_wait_count = 0;
+    TimePoint message_time = kNever;  // Of the last one received.
   };
 
   void send_packet(LinkId link, Packet::Kind kind, std::string_view message);
+  void handle_wakeup(TimePoint time);
   void flush_background_messages();
   void terminate(bool should_flush, bool should_notify_peers);
 
@@ -97,6 +102,7 @@ class DaemonProcess final : public Environment {
   std::vector<std::pair<LinkId, std::string>> background_messages_;
   std::function<void(const Status&)> on_exit_;
   std::vector<std::function<void()>> paused_tasks_;
+  std::unique_ptr<SimulatedProber> prober_;  // From the first silence on.
   std::unique_ptr<StateMachine> state_machine_;
 };
 

@@ -77,12 +77,33 @@ void Network::isolate_hosts(std::set<HostIndex> hosts, Duration duration) {
   });
 }
 
-// Each connection resumes at its own retransmission time.
-void Network::resume_connections() {
+void Network::stall_hosts(const std::set<HostIndex>& hosts, Duration duration) {
+  const TimePoint end_time = scheduler_.get_time() + duration;
+  for (const HostIndex host : hosts) stall_end_times_[host] = end_time;
+  scheduler_.schedule_at(end_time, [this, end_time] {
+    std::erase_if(stall_end_times_, [end_time](const auto& entry) { return entry.second <= end_time; });
+    resume_connections(/*has_lost_packets=*/false);
+  });
+}
+
+// After a loss, each connection resumes at its own retransmission time.
+void Network::resume_connections(bool has_lost_packets) {
   for (const Socket& socket : std::exchange(blocked_sockets_, {})) {
-    scheduler_.schedule_after(scheduler_.draw_duration(1ms, 200ms),
+    scheduler_.schedule_after(has_lost_packets ? scheduler_.draw_duration(1ms, 200ms) : Duration{},
                               [this, socket] { deliver_packets(socket); });
   }
+}
+
+std::optional<Duration> Network::find_probe_delay(HostIndex source, HostIndex destination) const {
+  if (const auto stall = stall_end_times_.find(destination); stall != stall_end_times_.end())
+    return stall->second - scheduler_.get_time() + max_latency_;
+  if (is_blocked(source, destination) || is_blocked(destination, source)) return std::nullopt;
+  return max_latency_;
+}
+
+TimePoint Network::reserve_wakeup(HostIndex host) {
+  if (host_loads_.empty() || host_loads_[host].wakeup_time == Duration{}) return scheduler_.get_time();
+  return reserve_processor(host, &HostLoad::wakeup_time);
 }
 
 void Network::set_message_faults(const MessageFaults& faults) {
@@ -178,6 +199,7 @@ bool Network::is_cut(const Socket& socket) const {
 
 bool Network::is_blocked(HostIndex source, HostIndex destination) const {
   if (source == destination) return false;
+  if (stall_end_times_.contains(source) || stall_end_times_.contains(destination)) return true;
   const auto is_separating = [&](const auto& hosts) {
     return hosts.contains(source) != hosts.contains(destination);
   };

@@ -1,4 +1,5 @@
-// An in-memory network of TCP-like connections. Each daemon has a host of its own.
+// An in-memory network of TCP-like connections. Each daemon has a host of its own, and hosts can share a
+// machine.
 #pragma once
 
 #include <list>
@@ -67,6 +68,7 @@ struct HostLoad {
   uint32_t machine = 0;
   Duration message_time{};    // To receive one.
   Duration handshake_time{};  // At either end.
+  Duration wakeup_time{};     // For a timer. If 0, timers do not wait for a processor.
 };
 
 class Network {
@@ -91,8 +93,16 @@ class Network {
   void unblock_route(HostIndex source, HostIndex destination);
   // Blocks the routes between `hosts` and all other hosts for `duration`.
   void isolate_hosts(std::set<HostIndex> hosts, Duration duration);
+  // The kernel of `hosts` gets no processor for `duration`: it holds their packets, and loses none.
+  void stall_hosts(const std::set<HostIndex>& hosts, Duration duration);
   // Also resets each connection that has had a message fault, as TCP would report data that it lost.
   void set_message_faults(const MessageFaults& faults);
+
+  // Hosts of one machine share an IP address. By default, each has its own.
+  void set_machine(HostIndex host, uint32_t machine) { machines_[host] = machine; }
+  uint32_t get_ip_address(HostIndex host) const {
+    return machines_.contains(host) ? kFirstMachineAddress + machines_.at(host) : host;
+  }
 
   // Delays each packet to `host`.
   void add_latency(HostIndex host, Duration latency) { added_latencies_[host] += latency; }
@@ -101,6 +111,10 @@ class Network {
   // The kernel of `host` answers probes from now on, even while a blocked route holds its links' packets.
   void enable_probe_responses(HostIndex host) { probed_hosts_.insert(host); }
   bool answers_probes(const Socket& socket) const { return probed_hosts_.contains(socket.get_peer()->host); }
+  // Returns the round trip time of a SYN that is sent now, unless it or its response is lost.
+  std::optional<Duration> find_probe_delay(HostIndex source, HostIndex destination) const;
+  // Returns when a timer of `host` that expires now gets a processor.
+  TimePoint reserve_wakeup(HostIndex host);
   // As Environment::get_link_silence. Acknowledgments need the route in both directions.
   Duration get_link_silence(const Socket& socket) const;
 
@@ -108,6 +122,8 @@ class Network {
   void deliver_unread(const DaemonProcess& process);
 
  private:
+  static constexpr uint32_t kFirstMachineAddress = 1 << 23;
+
   void send_packet(const Socket& receiver, Packet::Kind kind, std::string_view message = {});
   void deliver_packets(const Socket& receiver);
   void queue_packets(const Socket& receiver);
@@ -115,11 +131,12 @@ class Network {
   // Queues `work` on the machine of `host`, and returns when it is done.
   TimePoint reserve_processor(HostIndex host, Duration HostLoad::*work);
   bool is_blocked(HostIndex source, HostIndex destination) const;
-  void resume_connections();
+  void resume_connections(bool has_lost_packets = true);
   bool is_cut(const Socket& socket) const;
 
   Scheduler& scheduler_;
   Duration max_latency_;
+  std::unordered_map<HostIndex, uint32_t> machines_;
   std::map<HostIndex, Duration> added_latencies_;
   MessageFaults message_faults_;
   std::vector<HostLoad> host_loads_;          // If empty, work takes no time.
@@ -127,6 +144,7 @@ class Network {
   std::unordered_map<std::string, DaemonProcess*> listeners_;
   std::multiset<std::pair<HostIndex, HostIndex>> blocked_routes_;
   std::list<std::set<HostIndex>> isolated_hosts_;
+  std::map<HostIndex, TimePoint> stall_end_times_;
   std::set<HostIndex> probed_hosts_;
   std::vector<Socket> blocked_sockets_;
   std::vector<Socket> unread_sockets_;

@@ -64,7 +64,20 @@ TEST_F(FailureDetectorTest, LateNodeOutlastsASilentOne) {
   EXPECT_EQ(detector_.find_failed(stragglers_), silent_);
   observe_stragglers(stragglers_, 3s);
   EXPECT_EQ(detector_.find_failed(stragglers_), silent_ | late_);
+  EXPECT_TRUE(detector_.find_expired(stragglers_, 30s).empty());
+  observe_stragglers(stragglers_, 2s);
   EXPECT_EQ(detector_.find_expired(stragglers_, 30s), silent_);
+}
+
+TEST_F(FailureDetectorTest, TimeBelowAHungRelayCountsOnlyBesideTheNodesOwnLateness) {
+  observe_stragglers({.unobserved = late_}, 10s);
+  observe_stragglers({.late = late_}, 900ms);
+  EXPECT_TRUE(detector_.find_failed(stragglers_).empty());
+  observe_stragglers({.late = late_}, 100ms);
+  EXPECT_EQ(detector_.find_failed(stragglers_), late_);
+  detector_.record_change({.late = late_}, {});
+  observe_stragglers({.late = late_}, 3s);
+  EXPECT_TRUE(detector_.find_failed(stragglers_).empty());
 }
 
 TEST_F(FailureDetectorTest, VerdictNeedsACurrentObservation) {

@@ -145,5 +145,14 @@ TEST(LinkMonitorTest, UnacknowledgedProbeIsNoLatenessWhileAQueueMayHoldIt) {
   EXPECT_TRUE(monitor.is_silent());
 }
 
+TEST(LinkMonitorTest, OwnDelayIsNoSilence) {
+  LinkMonitor monitor;
+  monitor.record_message({});
+  monitor.record_evidence(10ms, {.host_silence = 600ms, .own_delay = 590ms}, Timing{});
+  EXPECT_FALSE(monitor.is_silent());
+  monitor.record_evidence(35ms, {.host_silence = 625ms}, Timing{});
+  EXPECT_TRUE(monitor.is_silent());
+}
+
 }  // namespace
 }  // namespace tgfs

@@ -4,6 +4,7 @@
 
 #include "full_listener.h"
 #include "loop_test_support.h"
+#include "runtime/transport/probe_system.h"
 
 namespace tgfs {
 namespace {
@@ -25,7 +26,7 @@ class HostProberTest : public testing::Test {
   const SocketAddress loopback_ = SocketAddress::parse("127.0.0.1").value();
   std::unique_ptr<EventLoop> loop_ = create_event_loop();
   std::vector<HostProber::Reference> references_;
-  HostProber prober_{*loop_, loopback_, [this] { return references_; }};
+  HostProber prober_{create_probe_system(*loop_, loopback_, [this] { return references_; })};
 };
 
 TEST_F(HostProberTest, KernelRespondsForADaemonThatNeitherRunsNorSeesTheProbe) {
@@ -82,7 +83,8 @@ TEST_F(HostProberTest, OtherResponseEndsTheSilence) {
   const FullListener silent_host("127.0.0.1");
   ASSERT_TRUE(run_until(*loop_, [&] { return confirm_silence(silent_host.get_address()) == 400ms; }));
   prober_.record_response(silent_host.get_address());
-  EXPECT_EQ(confirm_silence(silent_host.get_address()), kUnconfirmedSilence);
+  EXPECT_FALSE(prober_.is_silent(silent_host.get_address()));
+  EXPECT_LE(confirm_silence(silent_host.get_address()), kUnconfirmedSilence);
 }
 
 TEST_F(HostProberTest, HostThatAwaitsASocketIsProbedWithoutAnotherCall) {
@@ -95,12 +97,37 @@ TEST_F(HostProberTest, HostThatAwaitsASocketIsProbedWithoutAnotherCall) {
   EXPECT_TRUE(run_until(*loop_, [&] { return !prober_.is_silent(peer); }));
 }
 
-TEST_F(HostProberTest, SilenceBeyondTheBoundOfSocketsIsNotDoubted) {
-  for (size_t index = 0; index <= HostProber::kMaxSocketCount; ++index) {
-    const FullListener silent_host(fmt::format("127.0.0.{}", index + 1));
-    EXPECT_EQ(confirm_silence(silent_host.get_address()),
-              index < HostProber::kMaxSocketCount ? kUnconfirmedSilence : 400ms);
+TEST_F(HostProberTest, LateResponseEndsTheSilence) {
+  const TimePoint start_time = Clock::now();
+  TimePoint now = start_time;
+  std::function<void()> check_probes;
+  const auto create_timer = [&](std::function<void()> on_expiry) {
+    check_probes = std::move(on_expiry);
+    return loop_->create_timer([] {});
+  };
+  const auto start_probe = [&](const SocketAddress& /*peer*/) {
+    return [&now, send_time = now] {
+      return now >= send_time + 50ms ? std::optional<Duration>(50ms) : std::nullopt;
+    };
+  };
+  HostProber prober({[&] { return now; }, create_timer, start_probe, [this] { return references_; }});
+  prober.confirm_silence({loopback_, 400ms, kNormalSilence});
+  for (; now < start_time + 50ms; now += 1ms) check_probes();
+  EXPECT_TRUE(prober.is_silent(loopback_));
+  EXPECT_LT(prober.confirm_silence({loopback_, 400ms, kNormalSilence}), kNormalSilence);
+  EXPECT_FALSE(prober.is_silent(loopback_));
+}
+
+TEST_F(HostProberTest, WaitForASocketIsNoSilence) {
+  std::list<FullListener> silent_hosts;
+  for (size_t index = 0; index < 2 * HostProber::kMaxSocketCount; ++index) {
+    const FullListener& host = silent_hosts.emplace_back(fmt::format("127.0.0.{}", index + 1));
+    EXPECT_EQ(confirm_silence(host.get_address()), kUnconfirmedSilence);
   }
+  EXPECT_TRUE(run_until(*loop_, [&] {
+    return std::ranges::all_of(
+        silent_hosts, [&](const FullListener& host) { return confirm_silence(host.get_address()) == 400ms; });
+  }));
 }
 
 }  // namespace
