@@ -22,8 +22,16 @@ a replacement, in two phases for a group, and `install_content` never empties th
 | Which reader makes a prefix suspect | Each unfinished one; those active since the open | The first refused a rewrite beside `less` or after `readline`. A copy reads while its destination is open, except for bytes that a pipe or buffer held before. |
 | `ftruncate` after an append to a group | Keep the append; remove all; remove the only one | `test_programs.py` requires that such a rollback changes nothing. Removing all would drop confirmed lines. |
 
-`InterleavedRun` in `test_write_model.py` fails on d55b0bcb in each of its first four runs. It leaves out the combinations in a shared directory that
-[remain](#what-remains), and writes at an offset over appended bytes.
+`InterleavedRun` in `test_write_model.py` fails on d55b0bcb in each of its first four runs. A model that had not written it
+removed each of its exclusions for 100 seeds, and those that passed for 1,000:
+
+| exclusion | without it | now |
+| --- | --- | --- |
+| Two for an append to an empty file | No failure, since members elect one appender | Removed |
+| A replacement's writes after a rewrite through another node | One failure, at seed 708: a job's line after that rewrite is replaced with it. | Only beside such a line |
+| A replacement's writes after another descriptor's append to a shared file | 5 of 20 runs: the append follows the later writes, because only its own node knows that tgfs made it. | Kept |
+| A write at an offset over appended bytes | 3 of 20 runs: the write replaces the job's bytes up to its end, and the model has no offsets for them. | Kept |
+| A rewrite by another name beside an empty base; a front end's crash after a rewrite | 1 and 0 of 20 runs. Both [remain](#what-remains). | Kept |
 
 ## Cost
 

@@ -356,6 +356,7 @@ class Writer:
     position: int = 0
     has_failed: bool = False
     must_close: bool = False
+    has_foreign_rewrite: bool = False
 
 
 @dataclasses.dataclass(eq=False)
@@ -476,7 +477,7 @@ class InterleavedRun:
             self.write_data(writer, b"rewritten" + self.generate_data()[:40])
             self.close_writer(writer)
             for other in others:
-                other.must_close = True
+                other.has_foreign_rewrite = True
 
     def apply_change(self, file, data, offset):
         """Write to a local file, and to the replacements of it."""
@@ -535,6 +536,8 @@ class InterleavedRun:
         writer = self.generator.choice(self.writers or [None])
         if writer is None or writer.must_close:
             return
+        if writer.has_foreign_rewrite and any(entry.job_bytes for entry in writer.replacements.values()):
+            return  # The other nodes cannot tell where that rewrite ends and the appended bytes start.
         others = [
             other
             for other in self.writers
@@ -551,12 +554,7 @@ class InterleavedRun:
             if writer.flag == os.O_APPEND and self.has_shared_replacement(writer.files):
                 for other in others:
                     other.must_close = True
-        has_empty_file = any(os.fstat(file).st_size == 0 for _, file in writer.files)
-        if has_empty_file and writer.lost_nodes:
-            return  # A member could keep the append staged until it loses the descriptor.
         self.write_data(writer, self.generate_data())
-        if has_empty_file and writer.flag == os.O_APPEND:
-            self.commit_writer(writer, os.fsync)  # The append repeats a file that another member has written.
 
     def commit_writer(self, writer, function):
         print(f"  {function.__name__} of {writer.descriptor}")
@@ -672,7 +670,9 @@ class InterleavedRun:
     def kill_daemon(self):
         name = self.generator.choice(["mount", *self.daemons])
         print(f"  {name}")
-        if name == "front_end" and any(writer.must_close and writer.replacements for writer in self.writers):
+        if name == "front_end" and any(
+            writer.has_foreign_rewrite and writer.replacements for writer in self.writers
+        ):
             return  # Its successor would not know of the rewrite through another node.
         pid = self.mount_pid if name == "mount" else self.daemons[name].pid
         os.kill(pid, signal.SIGKILL)
