@@ -1,6 +1,7 @@
 #include "tgfs/remote/address.h"
 
 #include <absl/strings/str_replace.h>
+#include <unistd.h>
 
 #include <filesystem>
 
@@ -56,6 +57,17 @@ Result<GatewayCommand> build_ssh_command(std::string_view authority,
                         build_arguments(LoginKind::kDirectTunnel)};
 }
 
+// OpenSSH passes no option to its login to a ProxyJump host, but starts that command line with its own
+// argv[0]. Only Bash can set that, and another program than `ssh` may depend on it. See
+// journal/jump-hosts.md.
+std::string add_jump_options(const std::string& ssh_command, LoginKind kind) {
+  if (ssh_command.substr(0, ssh_command.find(' ')) != "ssh" || access("/bin/bash", X_OK) != 0)
+    return ssh_command;
+  return fmt::format(R"(/bin/bash --posix -c 'exec -a "$0" "$@"' 'ssh -o ControlMaster=no{}' {})",
+                     kind == LoginKind::kDirectTunnel ? " -o ControlPath=none -o BatchMode=yes" : "",
+                     ssh_command);
+}
+
 }  // namespace
 
 // tgfs ends its logins with SIGKILL, so none may carry the user's other logins or forwardings.
@@ -63,7 +75,7 @@ std::string add_ssh_options(const std::string& ssh_command, LoginKind kind) {
   return fmt::format(
       "{} -T -x -o BatchMode=yes -o ControlMaster=no -o ClearAllForwardings=yes -o Tunnel=no "
       "-o PermitLocalCommand=no -o RemoteCommand=none{}{}",
-      ssh_command, kind != LoginKind::kLaunch ? " -o ForwardAgent=no" : "",
+      add_jump_options(ssh_command, kind), kind != LoginKind::kLaunch ? " -o ForwardAgent=no" : "",
       kind == LoginKind::kDirectTunnel ? " -o ControlPath=none" : "");
 }
 

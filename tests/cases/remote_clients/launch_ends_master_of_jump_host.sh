@@ -3,7 +3,6 @@
 # in to the jump host during `tgfs up`. That login must outlast the launch. With trigger=0 there is no ControlMaster.
 # user: root
 # packages: openssh-server openssh-client
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mount -t tmpfs tmpfs /run
@@ -23,4 +22,4 @@ chmod +x slow_tgfs
 wait_until test -e launching
 run_command ssh -F ssh_config bastion "cd $PWD; touch logged_in; until [ -e launched ]; do sleep 0.05; done; sleep 1; echo finished"
 wait_until test -e launched
-check_known_issue expect_output '^finished'
+expect_output '^finished'

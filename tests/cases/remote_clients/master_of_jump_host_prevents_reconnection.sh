@@ -4,7 +4,6 @@
 # is no ControlMaster.
 # user: root
 # packages: openssh-server openssh-client socat
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 mount -t tmpfs tmpfs /run
@@ -35,4 +34,4 @@ with tgfs.Session(sys.argv[1]) as session, session.open("jobs/sim/@all/status") 
 END
 run_command python3 client.py "ssh://cluster$TGFS_SESSION" "kill -STOP \$(cat /proc/$proxy_pid/task/$proxy_pid/children)"
 expect_output '^before: complete'
-check_known_issue expect_output '^after: complete'
+expect_output '^after: complete'
