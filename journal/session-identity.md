@@ -51,8 +51,7 @@ If nodes remain, the agent leaves the record there, so either host can continue.
 
 ## Costs
 
-- A new session no longer takes over from a directory that was lost together with its front end, unless a standby has the record. Its stops need a `resume`, and a
-  remote front end needs a `down` on its host.
+- A new session no longer takes over from a directory that was lost together with its front end, unless a standby has the record. Its stops need a `resume`.
 - `up --standby` makes one more login, and `down` one more for a remote front end.
 - `down` waits at least 20 s for a dead standby's host, as for a dead node.
 - Each change of a stop writes two files.
@@ -60,7 +59,7 @@ If nodes remain, the agent leaves the record there, so either host can continue.
 ## What does not hold
 
 `down` still has five ways to end a daemon and makes one pass, for the reasons in `launch-record.md`; only `tgfs-down` repeats. A remote front end's own directory has
-no record, so a `down` there cannot log in to the nodes.
+no plan, so a `down` there cannot log in to the nodes.
 
 ## Evidence
 

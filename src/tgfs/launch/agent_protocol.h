@@ -24,7 +24,8 @@ enum class FrontEndAction : uint8_t {
   kStart,     // Unless the session's front end runs in the directory.
   kContinue,  // The same, but only with the directory's roster.
   // Reports the key and the record of a session whose other directory is the one that `record` names, unless
-  // a front end answers from there. The request's key is only a mask for that key.
+  // a front end answers from there. The request's key is only a mask for that key. If `record` has an origin,
+  // reports the live front end of that origin instead.
   kQuery,
 };
 
@@ -75,7 +76,8 @@ struct HostReport {
   std::string host_id;  // Equal for two names of one host. Empty unless a node server started.
   std::vector<std::string> unresolved_paths;  // As in ShutdownReport.
   RemoteFrontEnd front_end;
-  // Of a front end's `error`: ESHUTDOWN if `tgfs down` has run in its directory, ENODATA without a roster.
+  // Of a front end's `error`: ESHUTDOWN if `tgfs down` has run in its directory, ENODATA without a roster,
+  // EALREADY if another front end has the origin of the request's record.
   uint32_t error_code = 0;
   // For FrontEndAction::kQuery. Empty without such a session.
   std::string record;

@@ -1,5 +1,7 @@
 #include "tgfs/launch/front_end_agent.h"
 
+#include <filesystem>
+
 #include "base/common/digest.h"
 #include "client/admin_client.h"
 #include "runtime/session/mount_table.h"
@@ -18,11 +20,15 @@ namespace {
 constexpr Duration kLockTimeout = std::chrono::seconds(2);
 
 // In a container, /tmp can be read-only or lack the sticky bit.
+constexpr std::array kParentDirectories = {"/tmp", "/dev/shm"};
+
+std::string get_directory_prefix() { return fmt::format("tgfs-{}-", geteuid()); }
+
 std::vector<std::string> list_candidate_paths(const std::string& tag, const std::string& directory) {
   if (!directory.empty()) return {directory};
   std::vector<std::string> paths;
-  for (const char* parent : {"/tmp", "/dev/shm"})
-    paths.push_back(fmt::format("{}/tgfs-{}-{:016x}", parent, geteuid(), compute_digest(tag).low));
+  for (const char* parent : kParentDirectories)
+    paths.push_back(fmt::format("{}/{}{:016x}", parent, get_directory_prefix(), compute_digest(tag).low));
   return paths;
 }
 
@@ -34,6 +40,26 @@ Result<SessionDirectory> create_directory(const std::string& tag, const std::str
     if (was_missing) rmdir(path.c_str());
   }
   return session;
+}
+
+// Returns the directory of another session's live front end that has the origin of the request's record.
+std::optional<SessionDirectory> find_session_of_origin(const AgentRequest& request) {
+  const std::string origin = decode_launch_record(request.front_end->record).origin;
+  if (origin.empty() || !request.front_end->directory.empty()) return std::nullopt;
+  for (const char* parent : kParentDirectories) {
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(parent, error), end; entry != end;
+         entry.increment(error)) {
+      if (!entry->path().filename().native().starts_with(get_directory_prefix())) continue;
+      const Result<SessionDirectory> session = SessionDirectory::open(entry->path());
+      if (!session || load_launch_record(*session).origin != origin) continue;
+      const std::string session_id = get_session_tag(*session);
+      if (session_id != request.session_tag && session_id != request.previous_session_tag &&
+          find_live_front_end(*session))
+        return *session;
+    }
+  }
+  return std::nullopt;
 }
 
 // This host's mount and removed nodes are not in the other host's record.
@@ -83,6 +109,8 @@ Status prepare_directory(const SessionDirectory& session, const AgentRequest& re
 
 Result<HostReport> start_requested_front_end(const AgentRequest& request, const std::string& tag) {
   const TimePoint deadline = Clock::now() + request.timeout;
+  if (const std::optional<SessionDirectory> earlier = find_session_of_origin(request))
+    return make_error(EALREADY, "{} has an earlier session of this directory", earlier->get_path());
   const Result<SessionDirectory> session = create_directory(tag, request.front_end->directory);
   if (!session) return forward_error(session);
   continue_session_processes(tag);
@@ -117,7 +145,29 @@ bool has_live_peer(const SessionDirectory& session, Duration timeout) {
                       client->get_counters().map(has_standby) == true);
 }
 
+// Adds the key of `session` to `report`.
+Result<HostReport> add_masked_key(HostReport report, const SessionDirectory& session,
+                                  const AgentRequest& request) {
+  return load_key(session.find_key_file())
+      .and_then([&](const SessionKey& key) { return apply_one_time_mask(format_key(key), request.key_text); })
+      .map([&](const std::string& masked_key) {
+        report.masked_key = masked_key;
+        return report;
+      });
+}
+
+Result<HostReport> query_origin(const AgentRequest& request) {
+  const std::optional<SessionDirectory> session = find_session_of_origin(request);
+  if (!session) return {};
+  return session->load_state(SavedState::kAddress).and_then([&](const std::string& address) {
+    return add_masked_key({.front_end = {request.host, session->get_path(), get_tgfs_path(), address},
+                           .record = load_launch_record(*session).origin_record},
+                          *session, request);
+  });
+}
+
 Result<HostReport> query_front_end(const AgentRequest& request) {
+  if (!decode_launch_record(request.front_end->record).origin.empty()) return query_origin(request);
   const Result<SessionDirectory> session = SessionDirectory::open(request.front_end->directory);
   const LaunchRecord record = session.map(load_launch_record).value_or(LaunchRecord{});
   const std::optional<RemoteFrontEnd> peer = record.find_peer();
@@ -125,13 +175,9 @@ Result<HostReport> query_front_end(const AgentRequest& request) {
   if (!peer || record.shutdown || peer->host != caller.host || peer->directory != caller.directory ||
       has_live_peer(*session, request.timeout / 2))
     return {};
-  return load_key(session->find_key_file())
-      .and_then([&](const SessionKey& key) { return apply_one_time_mask(format_key(key), request.key_text); })
-      .map([&](const std::string& masked_key) {
-        return HostReport{.front_end = *peer,
-                          .record = encode_launch_record(make_peer_record(*session, record, peer->host)),
-                          .masked_key = masked_key};
-      });
+  return add_masked_key(
+      {.front_end = *peer, .record = encode_launch_record(make_peer_record(*session, record, peer->host))},
+      *session, request);
 }
 
 Status clear_directory(const SessionDirectory& session, const AgentRequest& request) {

@@ -63,6 +63,11 @@ struct LaunchRecord {
   // Before the shutdown, only the daemons that the roster may lack: removed ones, and those of a lost roster.
   RemnantTable remnants;
   std::optional<TreeShutdown> shutdown;
+  // Only with a remote front end, whose directory has the two: the host and directory of `tgfs up`, and the
+  // record that it had at the launch. A later `tgfs up` that has lost that directory finds the session by
+  // them.
+  std::string origin;
+  std::string origin_record;
 
   bool is_damaged = false;  // Not saved: the file exists, but has no record.
 
@@ -72,7 +77,7 @@ struct LaunchRecord {
 
   TGFS_FIELDS(plan, session_id, previous_session_id, own_host, job_start_time, aliases, working_directory,
               has_remote_tgfs_option, launch_timeout, started_hosts, front_ends, is_standby_removed, remnants,
-              shutdown)
+              shutdown, origin, origin_record)
 };
 
 std::string encode_launch_record(const LaunchRecord& record);

@@ -5,6 +5,7 @@
 #include <csignal>
 #include <filesystem>
 
+#include "base/common/digest.h"
 #include "base/common/host_name.h"
 #include "provider/process/polling.h"
 #include "runtime/session/private_file.h"
@@ -85,7 +86,7 @@ Result<std::string> launch_front_end(const SessionDirectory& session, const Laun
     std::ignore = save_launch_record(session, record);
   }
   const auto code = static_cast<int>(report->error_code);
-  return make_error(code == ESHUTDOWN || code == ENODATA ? code : EHOSTUNREACH, "{}",
+  return make_error(code == ESHUTDOWN || code == ENODATA || code == EALREADY ? code : EHOSTUNREACH, "{}",
                     format_start_error(front_end.host, report->error));
 }
 
@@ -119,7 +120,10 @@ Result<std::string> continue_front_end(const SessionDirectory& session, const La
 
 // Tries the hosts in turn. Either of two saved front ends leads to the one that serves.
 Result<std::string> launch_primary(const SessionDirectory& session, const LaunchPlan& plan) {
-  const std::vector<RemoteFrontEnd> saved = load_launch_record(session).front_ends;
+  const LaunchRecord record = load_launch_record(session);
+  const std::vector<RemoteFrontEnd>& saved = record.front_ends;
+  const std::string remote_record =
+      encode_launch_record({.origin = record.origin, .origin_record = encode_launch_record(record)});
   const bool is_continuation = !saved.empty() && !saved.front().address.empty();
   if (const Result<SessionKey> key = load_or_create_key(session.get_key_path()); !key)
     return forward_error(key);
@@ -133,7 +137,8 @@ Result<std::string> launch_primary(const SessionDirectory& session, const Launch
     Result<std::string> address =
         is_continuation
             ? continue_front_end(session, plan, index, front_end)
-            : launch_front_end(session, plan, 0, front_end, {.arguments = format_daemon_arguments(options)});
+            : launch_front_end(session, plan, 0, front_end,
+                               {.arguments = format_daemon_arguments(options), .record = remote_record});
     if (address || !is_host_failure(address.error())) return address;
     messages.push_back(address.error().message);
   }
@@ -155,7 +160,38 @@ std::vector<remote::Endpoint> list_gateway_endpoints(const LaunchRecord& record)
   return endpoints;
 }
 
+// Sends FrontEndAction::kQuery. The result's `masked_key` is the key itself.
+Result<HostReport> query_session(LaunchPlan plan, const RemoteFrontEnd& front_end,
+                                 const LaunchRecord& caller) {
+  const Result<SessionKey> mask = generate_key();
+  if (!mask) return forward_error(mask);
+  const FrontEndRequest request{.action = FrontEndAction::kQuery, .record = encode_launch_record(caller)};
+  plan.remote.is_login_held = false;
+  Result<HostReport> report = run_front_end_agent(
+      {}, plan, front_end, {.key_text = format_key(*mask), .timeout = plan.timeout, .front_end = request});
+  if (!report || report->record.empty()) return report;
+  return apply_one_time_mask(report->masked_key, format_key(*mask)).map([&](const std::string& key) {
+    report->masked_key = key;
+    return *report;
+  });
+}
+
+Status restore_directory(const SessionDirectory& session, const LaunchRecord& record,
+                         const HostReport& report) {
+  return session.save_session_id(record.session_id)
+      .and_then(
+          [&] { return write_private_file(session.get_key_path(), report.masked_key, IfExists::kReplace); })
+      .and_then([&] { return session.save_state(SavedState::kAddress, report.front_end.address); })
+      .and_then([&] { return save_launch_record(session, record); });
+}
+
 }  // namespace
+
+// Hosts can have equal names.
+std::string format_origin(const SessionDirectory& session) {
+  const Digest machine = compute_digest(read_file("/etc/machine-id").value_or(""));
+  return fmt::format("{:x}:{}:{}", machine.low, get_host_name(), session.get_path());
+}
 
 Result<std::string> start_remote_front_end(const SessionDirectory& session, const LaunchPlan& plan) {
   return launch_primary(session, plan).and_then([&](const std::string& address) {
@@ -199,16 +235,8 @@ Result<std::string> start_as_standby(const SessionDirectory& session, const Laun
 }
 
 Result<MessagesByName> restore_from_standby(const SessionDirectory& session, const LaunchPlan& plan) {
-  const Result<SessionKey> mask = generate_key();
-  if (!mask) return forward_error(mask);
-  const FrontEndRequest request{
-      .action = FrontEndAction::kQuery,
-      .record = encode_launch_record({.front_ends = {{get_host_name(), session.get_path()}}})};
-  LaunchPlan query_plan = plan;
-  query_plan.remote.is_login_held = false;
-  const Result<HostReport> report =
-      run_front_end_agent({}, query_plan, {plan.standby_host, plan.standby_directory},
-                          {.key_text = format_key(*mask), .timeout = plan.timeout, .front_end = request});
+  const Result<HostReport> report = query_session(plan, {plan.standby_host, plan.standby_directory},
+                                                  {.front_ends = {{get_host_name(), session.get_path()}}});
   if (!report) return forward_error(report);
   if (!report->was_reached)
     return MessagesByName{{kStandbyName, format_start_error(plan.standby_host, report->error)}};
@@ -218,13 +246,23 @@ Result<MessagesByName> restore_from_standby(const SessionDirectory& session, con
   if (!list_front_end_directories(record.session_id).empty() ||
       !wait_until_port_closes(report->front_end.address, Duration::zero()))
     return {};
-  const Result<std::string> key = apply_one_time_mask(report->masked_key, format_key(*mask));
-  if (!key) return forward_error(key);
-  return session.save_session_id(record.session_id)
-      .and_then([&] { return write_private_file(session.get_key_path(), *key, IfExists::kReplace); })
-      .and_then([&] { return session.save_state(SavedState::kAddress, report->front_end.address); })
-      .and_then([&] { return save_launch_record(session, record); })
-      .map([] { return MessagesByName(); });
+  return restore_directory(session, record, *report).map([] { return MessagesByName(); });
+}
+
+Result<bool> restore_from_front_end(const SessionDirectory& session, const LaunchPlan& plan) {
+  for (const std::string& host : plan.front_end_hosts) {
+    const Result<HostReport> report = query_session(plan, {host}, {.origin = format_origin(session)});
+    if (!report) return forward_error(report);
+    LaunchRecord record = decode_launch_record(report->record);
+    // In another mount namespace, a directory of a running session can have this path.
+    if (!record.plan || has_session_processes(record.session_id)) continue;
+    record.front_ends = {report->front_end};
+    // The second step adds the standby to the record.
+    return restore_directory(session, record, *report)
+        .and_then([&] { return start_standby(session, *record.plan, report->front_end.address); })
+        .map([](const MessagesByName& /*failures*/) { return true; });
+  }
+  return false;
 }
 
 Status start_forwarder(const SessionDirectory& session, const LaunchPlan& plan) {

@@ -10,7 +10,11 @@
 
 namespace tgfs {
 
-// As start_front_end. Takes back the front end of the record, if there is one.
+// Returns the LaunchRecord::origin of `session`.
+std::string format_origin(const SessionDirectory& session);
+
+// As start_front_end. Takes back the front end of the record, if there is one. Returns EALREADY if the host
+// has another front end of the record's origin.
 Result<std::string> start_remote_front_end(const SessionDirectory& session, const LaunchPlan& plan);
 // Connects the session directory, and the mount, to the front ends of the record.
 Status start_forwarder(const SessionDirectory& session, const LaunchPlan& plan);
@@ -30,6 +34,9 @@ Result<std::string> start_as_standby(const SessionDirectory& session, const Laun
 // directory. If there is one, restores its ID, key and record. Returns the cause if that host does not
 // answer.
 Result<MessagesByName> restore_from_standby(const SessionDirectory& session, const LaunchPlan& plan);
+
+// The same for the hosts of a remote front end. Returns whether it has restored a session.
+Result<bool> restore_from_front_end(const SessionDirectory& session, const LaunchPlan& plan);
 
 // Returns whether the host of `address` refuses connections to it within `timeout`.
 bool wait_until_port_closes(const std::string& address, Duration timeout);

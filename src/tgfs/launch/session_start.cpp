@@ -427,7 +427,18 @@ Result<ExitStatus> start_session(const SessionDirectory& session, StartRequest r
     if (!ended) return forward_error(ended);
   }
 
-  Result<ExitStatus> status = start_daemons(session, request).and_then([&](MessagesByName failures) {
+  if (request.plan.has_remote_front_end()) request.record.origin = format_origin(session);
+  Result<MessagesByName> started = start_daemons(session, request);
+  if (!started && started.error().code == EALREADY && !request.record.origin.empty()) {
+    const Result<bool> is_restored = undo_launch(session).and_then(
+        [&](const StopOutcome& /*outcome*/) { return restore_from_front_end(session, request.plan); });
+    if (!is_restored) return forward_error(is_restored);
+    if (*is_restored)
+      return recover_session(session, load_launch_record(session).plan.value_or(request.plan), request);
+    request.record.origin.clear();
+    started = start_daemons(session, request);
+  }
+  Result<ExitStatus> status = started.and_then([&](MessagesByName failures) {
     failures.merge(*standby_failures);
     warm_up_daemons(session);
     return complete_session(session, request.plan, "started", failures);

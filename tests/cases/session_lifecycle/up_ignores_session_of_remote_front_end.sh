@@ -3,7 +3,6 @@
 # rank. After the same `tgfs up`, a `tgfs down` with status 0 must leave no rank stopped. With trigger=0 the directory stays.
 # user: root
 # packages: openssh-client openssh-server procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/ssh_hosts.sh"
 trigger=1
@@ -15,4 +14,4 @@ power_off_host head
 is_disk_volatile=$trigger boot_host head
 on_host head tgfs up --hosts n1 --front-end-host n1
 run_on_host head tgfs down
-((exit_status != 0)) || check_known_issue expect_equal 'state of the rank after a down with status 0' S "$(get_remote_state n1 0)"
+((exit_status != 0)) || expect_equal 'state of the rank after a down with status 0' S "$(get_remote_state n1 0)"
