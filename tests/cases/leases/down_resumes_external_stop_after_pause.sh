@@ -10,7 +10,8 @@ server_pid=$(get_daemon_pid login)
 run_tgfs write jobs/job/@all/ctl stop
 sleep 0.1
 if ((trigger)); then kill -STOP "$server_pid"; fi
-kill -CONT "${rank_pids[0]}"; sleep 0.8; kill -STOP "${rank_pids[0]}"; sleep 0.1
+kill -CONT "${rank_pids[0]}"; sleep 0.8; kill -STOP "${rank_pids[0]}"
+wait_until has_states T "${rank_pids[0]}"
 kill -CONT "$server_pid"
 sleep 0.5
 run_tgfs down

@@ -13,7 +13,7 @@ sleep 0.2
 kill -CONT "${rank_pids[0]}"
 sleep 1
 kill -STOP "${rank_pids[0]}"
-sleep 0.2
+wait_until has_states T "${rank_pids[0]}"
 run_tgfs down
 sleep 0.3
 expect_equal 'state after down' T "$(get_states "${rank_pids[0]}")"

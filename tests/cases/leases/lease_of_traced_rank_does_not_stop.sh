@@ -13,7 +13,8 @@ int main(void) {
 END
 start_job 1 ./worker
 wait_until test -s counter
-((!trigger)) || { strace -o /dev/null -e inject=pwrite64:delay_enter=5000 -p "${rank_pids[0]}" & sleep 0.5; }
+((!trigger)) || { strace -o /dev/null -e inject=pwrite64:delay_enter=5000 -p "${rank_pids[0]}" &
+  wait_until grep -q 'TracerPid:.[1-9]' "/proc/${rank_pids[0]}/status"; }
 start_session
 for _ in {1..10}; do
   run_tgfs write jobs/job/@all:timeout=300ms/ctl 'stop_for 10s'
