@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 
 #include "client/c_api.h"
+#include "runtime/client_protocol/unix_socket.h"
 
 namespace protocol = tgfs::client_protocol;
 using tgfs::forward_error;
@@ -34,7 +35,9 @@ struct OwnedListing : tgfs_listing {
 
 template <typename Request>
 Result<typename Request::Reply> send_path_request(tgfs_session* session, std::string_view path) {
-  return session->connection->send_request(Request{path}, protocol::get_path_timeout(path));
+  Request request{path};
+  request.client_id = protocol::make_client_id(0);
+  return session->connection->send_request(request, protocol::get_path_timeout(path));
 }
 
 template <typename Request>

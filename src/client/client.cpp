@@ -3,6 +3,7 @@
 #include <cstdlib>
 
 #include "client/c_api.h"
+#include "runtime/client_protocol/unix_socket.h"
 
 namespace tgfs::client {
 namespace {
@@ -121,8 +122,9 @@ std::vector<std::string> Session::guess_jobs() {
 }
 
 Result<client_protocol::StatRequest::Reply> Session::query_status(const std::string& path) {
-  return session_->connection->send_request(client_protocol::StatRequest{path},
-                                            client_protocol::get_path_timeout(path));
+  return session_->connection->send_request(
+      client_protocol::StatRequest{.path = path, .client_id = client_protocol::make_client_id(0)},
+      client_protocol::get_path_timeout(path));
 }
 
 client_protocol::NameOutcome Session::change_name(const std::string& path, const NameChange& change) {

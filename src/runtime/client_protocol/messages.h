@@ -48,7 +48,8 @@ struct HelloRequest {
 struct StatRequest {
   std::string_view path;
   bool may_predict = false;  // Where the layout implies the attributes, no node is queried.
-  TGFS_FIELDS(path, may_predict)
+  uint64_t client_id = 0;    // By make_client_id, for its turn in the queues. 0 for a mount.
+  TGFS_FIELDS(path, may_predict, client_id)
 
   struct Reply {
     Attributes attributes;
@@ -63,7 +64,8 @@ struct StatRequest {
 
 struct ListRequest {
   std::string_view path;
-  TGFS_FIELDS(path)
+  uint64_t client_id = 0;  // As in StatRequest.
+  TGFS_FIELDS(path, client_id)
 
   struct Reply {
     Listing listing;

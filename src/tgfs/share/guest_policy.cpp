@@ -142,10 +142,12 @@ class GuestPolicy final : public remote::RequestPolicy {
   }
 
   Status check_request(protocol::StatRequest& request, PendingCall& /*call*/) {
+    request.client_id = protocol::make_client_id(0);
     return check_lookup(request.path);
   }
 
   Status check_request(protocol::ListRequest& request, PendingCall& call) {
+    request.client_id = protocol::make_client_id(0);
     call.filter = make_reply_filter<protocol::ListRequest::Reply>(
         [this, path = get_job_path(request.path)](auto& reply) {
           reply.listing = state_->grant.filter_listing(path, std::move(reply.listing));

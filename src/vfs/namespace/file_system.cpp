@@ -135,9 +135,10 @@ bool FileSystem::predicts_member_directories(std::string_view path, const Listin
   return true;
 }
 
-void FileSystem::stat_path(std::string_view path, Callback<FileStatus> on_done, Duration wait_duration) {
+void FileSystem::stat_path(std::string_view path, Callback<FileStatus> on_done, Duration wait_duration,
+                           ClientId client_id) {
   if (auto* list = find_wait_list(path))
-    return list->push_back([=, this, text = std::string(path)] { stat_path(text, on_done); });
+    return list->push_back([=, this, text = std::string(path)] { stat_path(text, on_done, {}, client_id); });
   if (const auto directory = find_partial_entry_directory(path)) {
     return open_partial_file(*directory, [on_done = std::move(on_done)](const Result<OpenFilePointer>& file) {
       on_done(file.map([](const OpenFilePointer& /*file*/) { return FileStatus{kReadOnlyFileAttributes}; }));
@@ -146,15 +147,19 @@ void FileSystem::stat_path(std::string_view path, Callback<FileStatus> on_done, 
   Result<Route> route = route_path(path);
   if (!route) return on_done(forward_error(route));
   route->path.options.add_lookup_duration(wait_duration);
+  route->path.options.client_id = client_id;
   route->subtree->stat_path(route->path, hold_reservation(route->memory, std::move(on_done)));
 }
 
-void FileSystem::list_directory(std::string_view path, Callback<Listing> on_done, Duration wait_duration) {
+void FileSystem::list_directory(std::string_view path, Callback<Listing> on_done, Duration wait_duration,
+                                ClientId client_id) {
   if (auto* list = find_wait_list(path))
-    return list->push_back([=, this, text = std::string(path)] { list_directory(text, on_done); });
+    return list->push_back(
+        [=, this, text = std::string(path)] { list_directory(text, on_done, {}, client_id); });
   Result<Route> route = route_path(path);
   if (!route) return on_done(forward_error(route));
   route->path.options.add_lookup_duration(wait_duration);
+  route->path.options.client_id = client_id;
   route->subtree->list_directory(
       route->path, [path_memory = route->memory, on_done = std::move(on_done)](Result<Listing> listing) {
         if (!listing) return on_done(std::move(listing));

@@ -50,9 +50,11 @@ class FileSystem {
   // Whether that holds for each directory of the `listing` of `path`, which is in a named group.
   bool predicts_member_directories(std::string_view path, const Listing& listing);
   // `wait_duration` is the part of the path's timeout that has passed.
-  void stat_path(std::string_view path, Callback<FileStatus> on_done, Duration wait_duration = {});
+  void stat_path(std::string_view path, Callback<FileStatus> on_done, Duration wait_duration = {},
+                 ClientId client_id = 0);
   // The names are path components: a leading `@` is doubled.
-  void list_directory(std::string_view path, Callback<Listing> on_done, Duration wait_duration = {});
+  void list_directory(std::string_view path, Callback<Listing> on_done, Duration wait_duration = {},
+                      ClientId client_id = 0);
   // `flags` are those of open(2).
   void open_file(std::string_view path, int flags, Callback<OpenFilePointer> on_done,
                  const OpenCaller& caller = {});

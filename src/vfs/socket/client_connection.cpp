@@ -332,7 +332,8 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::St
                                                   status.version, status.permissions});
   };
   extend_waiting_call(call, request.path);
-  file_system.stat_path(request.path, make_callback<FileStatus>(call, reply), call.get_wait_duration());
+  file_system.stat_path(request.path, make_callback<FileStatus>(call, reply), call.get_wait_duration(),
+                        request.client_id);
 }
 
 void ClientConnection::handle_request(const ClientCall& call, const protocol::ListRequest& request) {
@@ -342,7 +343,7 @@ void ClientConnection::handle_request(const ClientCall& call, const protocol::Li
   };
   extend_waiting_call(call, request.path);
   context_.file_system.list_directory(request.path, make_callback<Listing>(call, reply),
-                                      call.get_wait_duration());
+                                      call.get_wait_duration(), request.client_id);
 }
 
 void ClientConnection::handle_request(const ClientCall& call, const protocol::OpenRequest& request) {
