@@ -17,8 +17,8 @@ A new connection now also takes over writable exported files. The old object is 
 still dropped, and its client refuses further changes anyway, because it has no outcome for that one.
 
 The opposite mistake: a successor has no connection of an idle client, and so missed its death. The journal now has the PIDs of each local client
-with open files. The standby's host has no such records, so a client there that dies idle after a takeover or a standby's crash still holds its
-groups for an hour. The history checker still ended two runs with 64 and 96 open groups. My guess, not verified, is the mounts of the hosts that it ends.
+with open files. A standby keeps such records in a second journal that is not replicated, because the primary can neither see those PIDs nor poll them.
+The clients of a primary that steps down still lack one. Before the standby's records, the history checker ended two runs with 64 and 96 open groups. My guess, not verified, is the mounts of the hosts that it ends.
 
 ## What a successor holds
 

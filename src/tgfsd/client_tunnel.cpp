@@ -7,6 +7,7 @@
 
 #include "base/common/codec.h"
 #include "protocol/front_end/group_service.h"
+#include "runtime/client_protocol/unix_socket.h"
 
 namespace tgfs {
 namespace {
@@ -26,11 +27,37 @@ struct TunnelFrame {
   TGFS_FIELDS(stream, kind, data, acknowledged_size)
 };
 
+// As `read`. Updates `sender_pid` if the socket has SO_PASSCRED.
+ssize_t receive_from_process(int socket, std::span<char> buffer, pid_t& sender_pid) {
+  iovec vector{buffer.data(), buffer.size()};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(ucred))> control{};
+  msghdr message{
+      .msg_iov = &vector, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+  const ssize_t size = ::recvmsg(socket, &message, 0);
+  if (const cmsghdr* header = CMSG_FIRSTHDR(&message);
+      size > 0 && header != nullptr && header->cmsg_type == SCM_CREDENTIALS) {
+    ucred sender{};
+    std::memcpy(&sender, CMSG_DATA(header), sizeof sender);
+    if (sender.pid != 0) sender_pid = sender.pid;
+  }
+  return size;
+}
+
 }  // namespace
 
 void ClientTunnel::add_client(FileDescriptor socket) {
   send_frame_(encode_value(TunnelFrame{++last_id_, FrameKind::kOpen}));
+  const int passes_credentials = 1;
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_PASSCRED, &passes_credentials, sizeof passes_credentials);
+  const pid_t pid = client_protocol::get_peer_credentials(socket.get()).value_or(ucred{}).pid;
   add_stream(last_id_, std::move(socket));
+  streams_.at(last_id_).pids = {pid, pid};
+}
+
+void ClientTunnel::send_requests(std::string_view bytes) {
+  send_frame_(encode_value(TunnelFrame{++last_id_, FrameKind::kOpen}));
+  send_frame_(encode_value(TunnelFrame{last_id_, FrameKind::kData, bytes}));
+  send_frame_(encode_value(TunnelFrame{last_id_, FrameKind::kClose}));
 }
 
 void ClientTunnel::add_stream(uint64_t id, FileDescriptor socket) {
@@ -83,8 +110,9 @@ void ClientTunnel::read_socket(uint64_t id) {
   Stream& stream = streams_.at(id);
   std::array<char, kChunkBytes> buffer;
   do {
-    const ssize_t size = ::read(stream.socket.get(), buffer.data(), buffer.size());
+    const ssize_t size = receive_from_process(stream.socket.get(), buffer, stream.pids.back());
     if (size < 0 && errno == EAGAIN) break;
+    if (observe_) observe_(id, {buffer.data(), static_cast<size_t>(std::max<ssize_t>(size, 0))}, stream.pids);
     if (size <= 0) {
       streams_.erase(id);
       return send_frame_(encode_value(TunnelFrame{id, FrameKind::kClose}));
@@ -105,7 +133,10 @@ void ClientTunnel::write_socket(uint64_t id) {
     stream.output.erase(0, consumed_size);
     stream.consumed_size += consumed_size;
   }
-  if (stream.has_peer_closed && stream.output.empty()) return void(streams_.erase(id));
+  if (stream.has_peer_closed && stream.output.empty()) {
+    if (observe_) observe_(id, {}, stream.pids);
+    return void(streams_.erase(id));
+  }
   if (stream.consumed_size >= kWindowBytes / 4) {
     send_frame_(encode_value(
         TunnelFrame{id, FrameKind::kAcknowledgment, {}, std::exchange(stream.consumed_size, 0)}));

@@ -26,6 +26,7 @@ struct FrontEndActivity {
 struct Supervision {
   const ClientListener& listener;
   const JournalStorage& journal;
+  const JournalStorage& host_journal;  // See StandbyClients.
   FrontEndActivity& activity;
   bool is_launch_directory = false;        // Its deletion ends the session, even while it has the standby.
   std::string restart_cause;               // Empty for the first one.

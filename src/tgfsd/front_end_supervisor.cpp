@@ -202,6 +202,8 @@ Status supervise_front_ends(DaemonOptions options, Startup& startup) {
   if (!listener) return forward_error(listener);
   const Result<JournalStorage> storage = JournalStorage::create();
   if (!storage) return forward_error(storage);
+  const Result<JournalStorage> host_storage = JournalStorage::create();
+  if (!host_storage) return forward_error(host_storage);
   auto* const activity = static_cast<FrontEndActivity*>(map_shared_memory(sizeof(FrontEndActivity)));
   if (activity == nullptr) return make_system_error("mmap");
   // Later front ends start in the root directory.
@@ -214,7 +216,7 @@ Status supervise_front_ends(DaemonOptions options, Startup& startup) {
   const char* const tag = std::getenv(process::kSessionTagVariable);
   const bool is_launch_directory = !is_standby || (tag != nullptr && std::strchr(tag, '@') == nullptr);
   Status status = FrontEndSupervisor(options, startup, *session, std::move(*signals),
-                                     {**listener, *storage, *activity, is_launch_directory})
+                                     {**listener, *storage, *host_storage, *activity, is_launch_directory})
                       .run();
   if (activity->has_session_ended) clear_ended_session(*session);
   return status;

@@ -10,11 +10,13 @@
 #include "tgfsd/runtime.h"
 #include "tgfsd/session_end.h"
 #include "tgfsd/session_record.h"
+#include "tgfsd/standby_clients.h"
 
 namespace tgfs {
 namespace {
 
 constexpr Duration kAcceptRetryInterval = std::chrono::milliseconds(100);
+constexpr Duration kClientPollInterval = std::chrono::milliseconds(500);
 constexpr Duration kRemovalPollInterval = std::chrono::milliseconds(250);
 
 class StandbyDaemon {
@@ -44,6 +46,7 @@ class StandbyDaemon {
       runtime_.get_environment().request_exit({});
     });
     FrontEndActivity& activity = supervision_.activity;
+    if (activity.phase == FrontEndPhase::kTakingOver) clients_.move_records(*journal_);
     if (activity.phase != FrontEndPhase::kServing) return status;
     activity.has_session_ended = status && !is_stopped_;
     if (activity.has_session_ended) remove_session_record(session_);
@@ -73,18 +76,21 @@ class StandbyDaemon {
 
   StandbyConfig build_standby_config() {
     std::string roster = supervision_.successor ? session_.load_state(SavedState::kRoster).value_or("") : "";
-    return {.journal = std::make_shared<SharedJournal>(supervision_.journal),
+    return {.journal = journal_,
             .successor = supervision_.successor,
             .saved_roster = std::move(roster),
             .clients = {std::bind_front(&ClientTunnel::handle_frame, &tunnel_),
                         [this] {
                           set_accepting(false);
                           tunnel_.close_streams();
+                          clients_.suspend_streams();
+                          release_timer_->set_expiry(kNever);
                         }},
             .on_synchronized =
                 [this] {
                   session_.remove_state(SavedState::kPeerRemoval);  // It must not apply to a later loss.
                   set_accepting(true);
+                  release_timer_->set_expiry(Clock::now());
                   report_ready();
                 },
             .on_takeover = [this] { supervision_.activity.phase = FrontEndPhase::kTakingOver; }};
@@ -105,6 +111,12 @@ class StandbyDaemon {
     if (!standby_.is_waiting_for_operator() || !session_.has_state(SavedState::kPeerRemoval)) return;
     session_.remove_state(SavedState::kPeerRemoval);
     standby_.remove_peer();
+  }
+
+  void release_exited_clients() {
+    release_timer_->set_expiry(Clock::now() + kClientPollInterval);
+    if (const std::string requests = clients_.take_release_requests(); !requests.empty())
+      tunnel_.send_requests(requests);
   }
 
   // Without a primary, a connection waits in the backlog for the next front end.
@@ -128,8 +140,14 @@ class StandbyDaemon {
   DaemonRuntime& runtime_;
   Startup& startup_;
   const Supervision& supervision_;
+  const std::shared_ptr<SharedJournal> journal_ = std::make_shared<SharedJournal>(supervision_.journal);
+  StandbyClients clients_{supervision_.host_journal};
+  std::unique_ptr<Timer> release_timer_ =
+      runtime_.get_loop().create_timer([this] { release_exited_clients(); });
   ClientTunnel tunnel_{runtime_.get_loop(),
-                       [this](std::string_view frame) { standby_.send_client_data(frame); }};
+                       [this](std::string_view frame) { standby_.send_client_data(frame); },
+                       {},
+                       std::bind_front(&StandbyClients::record_requests, &clients_)};
   Standby standby_{runtime_.get_environment(), build_daemon_config(), build_standby_config()};
   std::unique_ptr<DescriptorWatch> listener_watch_ = runtime_.get_loop().watch_descriptor(
       supervision_.listener.get_descriptor(), [this](bool, bool) { accept_client(); });

@@ -1,9 +1,8 @@
 #!/bin/bash
 # A client's death releases its groups. A client on the standby's host is idle while the standby's process is replaced,
-# and is then killed. The group stays for an hour.
+# and is then killed.
 # user: root
 # packages: procps
-# expected_failure: strict
 . "$CASE_COMMON"
 . "${CASE_COMMON%/*}/front_end_hosts.sh"
 trigger=1
@@ -20,4 +19,4 @@ wait_until test -s client_pid
 wait_until has_counter standby open_groups 1
 kill -KILL "$(< client_pid)"
 poll_until 10 has_counter primary open_groups 0 ||
-  check_known_issue fail_case 'the group of a killed client is still open after 10 s'
+  fail_case 'the group of a killed client is still open after 10 s'
