@@ -85,6 +85,17 @@ The counts are the front end's, and include the launch. 0.4.0 was not run. The f
 | A machine without one | One read of 4,576, then at most 251 | The same |
 | The paused machine resumes | At most 882 | |
 
+Under packet loss, `bench/run network` ran once for each build, on three cores of a loaded machine. Cells are p50 / worst in ms, and no read lacked a healthy rank.
+
+| condition | a2555a5f | 81c3ef5f |
+| --- | --- | --- |
+| 1,100 nodes on 10 hosts, 24 reads: no fault | 46 / 58 | 33 / 38 |
+| 5% loss | 52 / 87 | 46 / 101 |
+| 5% loss, early | 54 / 77 | 48 / 67 |
+| A top relay's host, early | 43 / 281 | 33 / 260 |
+| All faults with 1% loss, early | 54 / 706 | 39 / 697 |
+| 2,400 nodes on 30 hosts with shifted levels, 36 reads: all faults with 3% loss, early | 149 / 854 | 145 / 810 |
+
 ## Cost
 
 If a relay hangs together with the three sampled nodes, its healthy nodes wait 1 s instead of 0.25. A `timeout` above 5 s awaits a lost host for longer, which `tgfs cp` and `tgfs diff` notice. A firewall that drops the ports
