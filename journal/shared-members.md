@@ -28,6 +28,9 @@ any member has lost. Only then does a failed append get a discard, which turns t
 node, and a quorum would confirm appends that nobody makes, so all members append. The libraries have no request at the open, and a successor of the front end recovers
 their write as one operation. They are unchanged.
 
+Open, append a line and close, on four simulated nodes with a load average of 100; the median of 300 in ms, alternating: a2555a5f 3.38, 3.00 and 3.53; with the
+election, and other changes of the same day, 4.10, 3.69 and 3.22. No real NFS or Lustre was tested; bindfs stands for them.
+
 ## Removals and renames
 
 The lock of [the first design](name-changes.md#members-that-share-a-directory) only made members take turns, and each compared inodes. On FUSE, the member that makes the

@@ -23,7 +23,7 @@ a replacement, in two phases for a group, and `install_content` never empties th
 | `ftruncate` after an append to a group | Keep the append; remove all; remove the only one | `test_programs.py` requires that such a rollback changes nothing. Removing all would drop confirmed lines. |
 
 `InterleavedRun` in `test_write_model.py` fails on d55b0bcb in each of its first four runs. A model that had not written it
-removed each of its exclusions for 100 seeds, and those that passed for 1,000:
+removed each of its exclusions for 100 seeds, in runs of five, and those of the first two rows for 1,000. It now passes 1,000 seeds.
 
 | exclusion | without it | now |
 | --- | --- | --- |
