@@ -40,9 +40,11 @@ build-tests: configure-tests
 
 # Runs the unit tests and the end-to-end tests. The exclusive ones wait for the other stages of .ci/run, which share the lock.
 test: build-tests
-	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(shell nproc) --output-on-failure
-	$(PYTHON) -m pytest --numprocesses=$(shell nproc) --maxprocesses=16 -m "not exclusive" $(PYTEST_OPTIONS)
-	flock --close $(BUILD_DIRECTORY)/exclusive.lock $(PYTHON) -m pytest -m exclusive tests/cases
+	status=0; \
+	ctest --test-dir $(BUILD_DIRECTORY) --parallel $(shell nproc) --output-on-failure || status=1; \
+	$(PYTHON) -m pytest --numprocesses=$(shell nproc) --maxprocesses=16 -m "not exclusive" $(PYTEST_OPTIONS) || status=1; \
+	flock --close $(BUILD_DIRECTORY)/exclusive.lock $(PYTHON) -m pytest -m exclusive tests/cases || status=1; \
+	exit $$status
 
 # Runs the unit tests and some end-to-end tests under ASan with UBSan, and under TSan. See docs/testing.md.
 test-sanitized: configure-tests
