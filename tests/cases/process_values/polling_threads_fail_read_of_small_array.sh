@@ -3,7 +3,6 @@
 # communication library do. No thread touches a small NumPy array, so each read of it succeeds.
 # With trigger=0 the threads poll without a timeout.
 # packages: python3-numpy
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 compile_c threads.so -shared -fPIC -DTIMEOUT_MS=$((trigger ? 8 : -1)) << 'EOF'
@@ -29,5 +28,5 @@ start_rank 0 1 /usr/bin/python3 program.py > log
 wait_until has_lines 1 log
 for _ in 1 2 3; do
   run_tgfs read jobs/job/0/values/losses
-  check_known_issue expect_status 0
+  expect_status 0
 done

@@ -1,5 +1,7 @@
 #include "provider/process/capture/page_cache.h"
 
+#include <algorithm>
+
 namespace tgfs::process {
 
 constexpr uint64_t kPageBytes = RemoteMemory::kPageBytes;
@@ -46,6 +48,17 @@ size_t PageCache::read_bytes(uint64_t address, std::span<std::byte> buffer) {
 void PageCache::clear_pages() {
   pages_.clear();
   buffers_.clear();
+  was_cleared_ = true;
+}
+
+bool PageCache::is_unchanged() const {
+  return !was_cleared_ && std::ranges::all_of(pages_, [this](const auto& entry) {
+    const auto& [copied_range, bytes, used_range] = entry.second;
+    if (used_range.end == 0 || bytes.empty()) return true;
+    const size_t size = used_range.end - used_range.begin;
+    return source_->read_with_timeout(used_range.begin, size, access_) ==
+           bytes.substr(used_range.begin - copied_range.begin, size);
+  });
 }
 
 std::vector<Range> PageCache::list_used_ranges() const {

@@ -20,6 +20,8 @@ class PageCache : public unwind::Memory {
   size_t read_bytes(uint64_t address, std::span<std::byte> buffer) override;
   void clear_pages();
   std::vector<Range> list_used_ranges() const;
+  // Whether the process still has all bytes that were read. False after `clear_pages`.
+  bool is_unchanged() const;
   size_t get_miss_count() const { return miss_count_; }
   size_t get_failed_read_count() const { return failed_read_count_; }
 
@@ -34,6 +36,7 @@ class PageCache : public unwind::Memory {
   PageAccess access_;
   std::forward_list<std::string> buffers_;
   absl::flat_hash_map<uint64_t, Page> pages_;
+  bool was_cleared_ = false;
   size_t miss_count_ = 0;
   size_t failed_read_count_ = 0;
 };

@@ -10,6 +10,8 @@ namespace tgfs::process {
 namespace {
 
 constexpr Duration kRetryTimeout = std::chrono::milliseconds(200);
+// Bytes that a second read finds again are from one instant, unless they have changed back. So this many do.
+constexpr int kBufferCheckCount = 4;
 
 std::shared_ptr<const python::Installation> find_installation(AddressSpace& address_space) {
   if (const std::lock_guard lock(address_space.get_layout().mutex);
@@ -91,6 +93,9 @@ void PythonCapture::record_frames(pid_t thread_id, const FramesHook& hook) {
   if (is_first_snapshot) shared_ranges.store_copy(key, used_ranges);
   exchange_ranges(std::move(used_ranges));
   if (hook) hook(thread_id, reader, *stack);
+  has_changing_buffer_ = false;
+  for (int count = 0; count < kBufferCheckCount && reader.has_read_buffer() && !has_changing_buffer_; ++count)
+    has_changing_buffer_ = !memory.is_unchanged();
 }
 
 bool PythonCapture::is_inconsistent(const CapturedThread& thread) const {
@@ -197,10 +202,9 @@ Status PythonCapture::read_objects(const ObjectHook& hook, const ReadTimes& time
     record_frames(thread_id.value_or(process_.get_pid()),
                   [&](pid_t /*thread_id*/, python::ObjectReader& reader, const python::Stack& stack) {
                     hook(reader, stack, python::find_main_interpreter(*interpreter, memory));
-                    const bool lacks_pause =
-                        reader.has_read_buffer() && !std::exchange(pauses_all_threads, true);
-                    is_consistent = !reader.has_seen_partial_update() && !lacks_pause;
+                    is_consistent = !reader.has_seen_partial_update();
                   });
+    if (has_changing_buffer_ && !std::exchange(pauses_all_threads, true)) is_consistent = false;
     return memory.is_released() ||
            (is_consistent && writers == python::list_writing_threads(*interpreter, memory));
   };

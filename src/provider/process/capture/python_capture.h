@@ -44,7 +44,7 @@ class PythonCapture {
                                                       const CaptureOptions& options = {});
 
   // No thread runs Python code during the last call of `hook`, which by default gets the main thread. If it
-  // reads a buffer, no thread runs at all.
+  // reads a buffer that changes, no thread runs at all.
   Status read_objects(const ObjectHook& hook, const ReadTimes& times, std::optional<pid_t> thread_id = {});
 
   std::optional<python::Gil> read_gil();
@@ -60,7 +60,8 @@ class PythonCapture {
   AddressSpace& address_space_;
   std::shared_ptr<const python::Installation> installation_;
   std::optional<std::vector<python::ThreadState>> thread_states_;
-  std::optional<python::Gil> gil_;                                  // Only for its addresses.
+  bool has_changing_buffer_ = false;  // The last hook has read a buffer, and the memory has changed since.
+  std::optional<python::Gil> gil_;    // Only for its addresses.
   std::unordered_map<pid_t, std::optional<python::Stack>> stacks_;  // Empty for inconsistent frames.
   std::unordered_map<pid_t, TimePoint> retry_deadlines_;
 };
