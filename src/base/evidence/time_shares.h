@@ -33,6 +33,11 @@ constexpr uint16_t get_max_permille(TimeUse use) {
 // By period and then by TimeUse, in permille of the period. The rest was not sampled.
 using TimeShares = std::array<std::array<uint16_t, kTimeUseCount>, kPeriodCount>;
 
+// The remainders of a profile, whose frames are unknown.
+inline constexpr std::string_view kCpuWaitFrame = "[waiting for a CPU]";
+inline constexpr std::string_view kKernelFrame = "[in the kernel]";
+inline constexpr std::string_view kUnsampledFrame = "[not sampled]";
+
 inline constexpr std::string_view kTimeSharesPrefix = "# shares:";
 
 // Returns one of the first three, or `default_use` instead of kWork unless the stack waits for a device.

@@ -22,6 +22,8 @@ constexpr double kMinShownShare = 0.02;
 // Keeps the sum over 2^24 members in range. It is about 6 days.
 constexpr uint64_t kMaxMemberTime = uint64_t{1} << 39;
 
+constexpr uint64_t kWholeShare = 1'000'000;
+
 // A value, and the lowest member that has it.
 struct Extreme {
   uint64_t value = 0;
@@ -31,26 +33,40 @@ struct Extreme {
   TGFS_FIELDS(value, member)
 };
 
+// Of the members that have a frame.
+struct Extremes {
+  Extreme min;
+  Extreme max;
+
+  void merge(const Extremes& other) {
+    min = std::min(min, other.min);
+    if (std::tie(other.max.value, max.member) > std::tie(max.value, other.max.member)) max = other.max;
+  }
+  TGFS_FIELDS(min, max)
+};
+
+double to_fraction(const Extreme& share) { return static_cast<double>(share.value) / kWholeShare; }
+
 // Times are in microseconds, and include the callees, except for `own_sum`.
 struct FrameNode {
   uint32_t parent = 0;
   std::string frame;
-  uint64_t member_count = 0;  // Of those that have the frame, as is `min`.
+  uint64_t member_count = 0;  // Of those that have the frame.
   uint64_t sum = 0;
   uint64_t own_sum = 0;
-  Extreme min;
-  Extreme max;
+  Extremes times;
+  Extremes shares;  // Of each member's own time, which is kWholeShare.
 
   void merge_times(const FrameNode& other) {
     if (other.member_count == 0) return;
-    if (member_count == 0 || other.min < min) min = other.min;
-    if (member_count == 0 || std::tie(other.max.value, max.member) > std::tie(max.value, other.max.member))
-      max = other.max;
+    if (member_count == 0) std::tie(times, shares) = std::tie(other.times, other.shares);
+    times.merge(other.times);
+    shares.merge(other.shares);
     member_count += other.member_count;
     sum += other.sum;
     own_sum += other.own_sum;
   }
-  TGFS_FIELDS(parent, frame, member_count, sum, own_sum, min, max)
+  TGFS_FIELDS(parent, frame, member_count, sum, own_sum, times, shares)
 };
 
 struct ProfileState {
@@ -116,10 +132,14 @@ class ProfileRenderer {
       const bool is_in_all = node.member_count == get_root().member_count;
       output_.append_formatted(
           R"({{"frame": {}, "depth": {}, "count": {}, "sum_us": {}, "own_us": {}, "min_us": {}, "min_member": "{}", )"
-          R"("max_us": {}, "max_member": "{}"}})",
+          R"("max_us": {}, "max_member": "{}", "min_share": {}, "min_share_member": "{}", "max_share": {}, )"
+          R"("max_share_member": "{}"}})",
           quote_json(node.frame), depth, node.member_count, node.sum, node.own_sum,
-          is_in_all ? node.min.value : 0, is_in_all ? format_members({node.min.member}) : "", node.max.value,
-          format_members({node.max.member}));
+          is_in_all ? node.times.min.value : 0, is_in_all ? format_members({node.times.min.member}) : "",
+          node.times.max.value, format_members({node.times.max.member}),
+          is_in_all ? to_fraction(node.shares.min) : 0,
+          is_in_all ? format_members({node.shares.min.member}) : "", to_fraction(node.shares.max),
+          format_members({node.shares.max.member}));
       return true;
     });
     output_.append("]}");
@@ -133,20 +153,16 @@ class ProfileRenderer {
                              stragglers.members.empty() ? "none" : format_members(stragglers.members),
                              100 * stragglers.share, 100 * stragglers.median_share);
     output_.append_formatted("{:>6}  {:<17}{:<17}frame\n", "mean", "  min (member)", "  max (member)");
-    const auto to_percent = [&](uint64_t time) {
-      return 100 * static_cast<double>(time) * static_cast<double>(root.member_count) /
-             static_cast<double>(root.sum);
-    };
     const auto format_extreme = [&](const Extreme& extreme) {
-      return fmt::format("{:4.0f}% ({})", std::min(to_percent(extreme.value), 100.0),
-                         format_members({extreme.member}));
+      return fmt::format("{:4.0f}% ({})", 100 * to_fraction(extreme), format_members({extreme.member}));
     };
     visit_frames([&](const FrameNode& node, size_t depth) {
-      if (to_percent(node.max.value) < 100 * kMinShownShare) return false;
+      if (to_fraction(node.shares.max) < kMinShownShare) return false;
       output_.append_formatted(
-          "{:5.1f}%  {:<16} {:<16} {}{}\n", to_percent(node.sum) / static_cast<double>(root.member_count),
-          node.member_count == root.member_count ? format_extreme(node.min) : "   0%",
-          format_extreme(node.max), std::string(depth, ' '), escape_control_characters(node.frame));
+          "{:5.1f}%  {:<16} {:<16} {}{}\n",
+          100 * static_cast<double>(node.sum) / static_cast<double>(root.sum),
+          node.member_count == root.member_count ? format_extreme(node.shares.min) : "   0%",
+          format_extreme(node.shares.max), std::string(depth, ' '), escape_control_characters(node.frame));
       return true;
     });
   }
@@ -217,9 +233,13 @@ struct ProfileReduction {
       }
       state.nodes[index].own_sum += time;
     }
-    for (const auto& [index, time] : times)
-      state.nodes[index].merge_times(
-          {.member_count = 1, .sum = time, .min = {time, member}, .max = {time, member}});
+    for (const auto& [index, time] : times) {
+      const Extreme share{time * kWholeShare / total_time, member};
+      state.nodes[index].merge_times({.member_count = 1,
+                                      .sum = time,
+                                      .times = {{time, member}, {time, member}},
+                                      .shares = {share, share}});
+    }
     if (shares) state.stragglers.add_member(member, *shares);
     state.sample_count += sample_count;
     return {};

@@ -21,10 +21,23 @@ constexpr double kMinAwaitedCpuWaiterDifference = 150;
 constexpr double kMinAwaitedCpuWaitRatio = 4;
 // A change of the host's load is correlated too, and must not hide a straggler with twice the work.
 constexpr double kMaxCorrelation = 0.5;
+// A difference lasts only if it exceeds this many times the drift of the other members during the profile.
+constexpr double kMinDriftRatio = 3;
+// Trends are a drift if their variance is this many times that of the rest.
+constexpr double kMinTrendVarianceRatio = 8;
 
 template <typename Values>
 double compute_sum(const Values& values) {
   return std::accumulate(values.begin(), values.end(), 0.0);
+}
+
+// Returns the sum of `values`, each weighted by twice its distance from the middle period.
+template <typename Values>
+int64_t compute_trend(const Values& values) {
+  int64_t trend = 0;
+  for (int64_t weight = 1 - int64_t{kPeriodCount}; const auto value : values)
+    trend += std::exchange(weight, weight + 2) * static_cast<int64_t>(value);
+  return trend;
 }
 
 // `values` descend. The largest counts as the second.
@@ -66,6 +79,7 @@ class StragglerEvidence::Comparison {
                       static_cast<double>(moments_.member_square_sum) / kPeriodCount;
     for (const uint64_t sum : moments_.period_sums)
       residual -= std::pow(static_cast<double>(sum), 2) / member_count_;
+    residual_ = residual;
     // A share has been rounded.
     variance_ = std::max(residual / get_freedom(), 1.0);
     // Von Neumann's ratio gives the correlation of successive periods. A load that drifts has fewer
@@ -106,6 +120,25 @@ class StragglerEvidence::Comparison {
     return compute_tail_probability(get_lasting_excess(candidate) / error, get_freedom()) < probability;
   }
 
+  // Returns the standard deviation of the other members' linear changes during the profile, or 0 if that is
+  // noise. The candidate's own trend does not count, since a straggler can become slower.
+  double compute_drift(const Candidate& candidate) const {
+    constexpr double kWeightSquareSum = kPeriodCount * (kPeriodCount * kPeriodCount - 1) / 3.0;
+    if (member_count_ < 3) return 0;
+    const auto own_trend = static_cast<double>(compute_trend(get_series(candidate.shares, metric_)));
+    const auto trend_sum = static_cast<double>(compute_trend(moments_.period_sums));
+    const auto square_sum = static_cast<double>(moments_.trend_square_sum);
+    const double noise =
+        (residual_ - (square_sum - trend_sum * trend_sum / member_count_) / kWeightSquareSum) /
+        ((member_count_ - 1) * (kPeriodCount - 2));
+    const double variance =
+        (square_sum - own_trend * own_trend - std::pow(trend_sum - own_trend, 2) / (member_count_ - 1)) /
+        kWeightSquareSum / (member_count_ - 2);
+    return variance > kMinTrendVarianceRatio * std::max(noise, 1.0)
+               ? 2 * kPeriodCount * std::sqrt(variance / kWeightSquareSum)
+               : 0;
+  }
+
  private:
   // Returns the differences from the other members' mean in each period, the largest first. `is_scaled`
   // converts each to the members' mean over all periods.
@@ -130,6 +163,7 @@ class StragglerEvidence::Comparison {
   Metric metric_;
   int sign_;
   double median_ = 0;
+  double residual_ = 0;  // The sum of the squares.
   double variance_ = 0;
 };
 
@@ -177,6 +211,7 @@ void StragglerEvidence::add_member(MemberId member, const evidence::TimeShares& 
       moments.step_square_sum += step * step;
     }
     moments.member_square_sum += sum * sum;
+    moments.trend_square_sum += compute_trend(series) * compute_trend(series);
     if (metric == kWork || metric == kWorkOrSleep) sum += hidden_work;
     moments.add_count((sum + kPeriodCount / 2) / kPeriodCount, 1);
   }
@@ -193,6 +228,7 @@ void StragglerEvidence::merge(const StragglerEvidence& other) {
     moments.square_sum += added.square_sum;
     moments.member_square_sum += added.member_square_sum;
     moments.step_square_sum += added.step_square_sum;
+    moments.trend_square_sum += added.trend_square_sum;
     for (const auto& [mean, count] : added.counts) moments.add_count(mean, count);
   }
   if (candidates_.size() > 8 * kMaxNamedCount) compact();
@@ -232,7 +268,12 @@ std::vector<const StragglerEvidence::Candidate*> StragglerEvidence::find_outlier
   }
   const double probability = kErrorProbability / 2 / static_cast<double>(outliers.size());
   std::erase_if(outliers, [&](const Candidate* candidate) {
-    return waits.get_lasting_excess(*candidate) < kMinWaitDifference ||
+    // A host's load changes the waits too, but does not make a member's work and its waits drift together.
+    const bool may_be_overtaken =
+        cause != kCpuWait &&
+        waits.get_excess(*candidate) < kMinDriftRatio * waits.compute_drift(*candidate) &&
+        causes.get_excess(*candidate) < kMinDriftRatio * causes.compute_drift(*candidate);
+    return may_be_overtaken || waits.get_lasting_excess(*candidate) < kMinWaitDifference ||
            !waits.is_significant(*candidate, probability);
   });
   return outliers;
@@ -283,9 +324,9 @@ StragglerVerdict StragglerEvidence::find_stragglers() const {
   // A sleep is a wait, as in a poll. But a member that communicates more than the others waits for their
   // sleep.
   std::vector<const Candidate*> stragglers = find_outliers(kWork, kCommunicationOrSleep);
-  const Comparison communication(*this, kCommunication, -1);
+  const Comparison communication(*this, kCommunication, 1);
   std::erase_if(stragglers, [&](const Candidate* candidate) {
-    return communication.get_excess(*candidate) < -kMinWaitDifference;
+    return communication.get_excess(*candidate) > kMinWaitDifference;
   });
   bool has_equal_helpers = remove_helper_waiters(stragglers, kWork);
   verdict.counts_sleep_as_wait = !stragglers.empty();

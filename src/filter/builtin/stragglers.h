@@ -59,10 +59,11 @@ class StragglerEvidence {
     uint64_t square_sum = 0;
     uint64_t member_square_sum = 0;  // Of each member's sum.
     uint64_t step_square_sum = 0;    // Of each member's changes from one period to the next.
+    uint64_t trend_square_sum = 0;   // Of each member's linear trend over the periods.
     std::vector<std::pair<uint32_t, uint64_t>> counts;  // Of the members, by their mean; sorted.
 
     void add_count(uint32_t mean, uint64_t count);
-    TGFS_FIELDS(period_sums, square_sum, member_square_sum, step_square_sum, counts)
+    TGFS_FIELDS(period_sums, square_sum, member_square_sum, step_square_sum, trend_square_sum, counts)
   };
 
   struct Candidate {

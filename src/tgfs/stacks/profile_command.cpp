@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "base/common/text.h"
+#include "base/evidence/time_shares.h"
 #include "runtime/session/private_file.h"
 #include "tgfs/file_tools/display.h"
 #include "tgfs/stacks/flame_graph.h"
@@ -38,18 +39,34 @@ std::string find_excess_frame(const Json& profile, uint64_t rank_count, const st
   using Candidate = std::pair<double, std::string>;
   std::vector<Candidate> candidates;  // Callers precede their callees.
   double max_excess = 0;
+  // An empty text stands for the ranks that lack a frame.
+  const auto is_straggler = [&](const Json& rank) { return straggler_ranks.includes(names.parse_set(rank)); };
+  // Returns the share of a straggler, or an estimate of it, and the mean share of the other ranks.
+  const auto compare_shares = [&](const Json& node) {
+    const double mean_share = node.at("sum_us").get<double>() / profile.at("sum_us").get<double>();
+    double share = mean_share;
+    if (is_straggler(node.at("min_share_member"))) share = node.at("min_share");
+    if (is_straggler(node.at("max_share_member"))) share = node.at("max_share");
+    return std::pair(share,
+                     std::max(mean_share - (share - mean_share) / static_cast<double>(rank_count - 1), 0.0));
+  };
+  const Json& frames = profile.at("frames");
+  const auto kernel = std::ranges::find_if(
+      frames, [](const Json& node) { return node.at("frame") == evidence::kKernelFrame; });
+  const auto [kernel_share, other_kernel_share] =
+      kernel == frames.end() ? std::pair(0.0, 0.0) : compare_shares(*kernel);
   double scale = 1;  // Makes up for the other ranks' waits for a CPU, which are outside the outermost frame.
-  for (const Json& node : profile.at("frames")) {
-    // A marker, such as the wait for a CPU, is no work.
+  for (const Json& node : frames) {
+    // Another marker, such as the wait for a CPU, is no work.
     const bool is_marker = node.at("depth") == 0 && node.at("own_us") == node.at("sum_us") &&
                            node.at("frame").get<std::string>().starts_with('[');
     if (node.at("depth") == 0) scale = 1;
-    if (is_marker || !straggler_ranks.includes(names.parse_set(node.at("max_member")))) continue;
-    const double max_time = node.at("max_us");
-    const double other_time =
-        (node.at("sum_us").get<double>() - max_time) / static_cast<double>(rank_count - 1);
-    if (node.at("depth") == 0 && node.at("count") == rank_count) scale = max_time / std::max(other_time, 1.0);
-    const double excess = max_time - scale * other_time;
+    if (is_marker && node.at("frame") != evidence::kKernelFrame) continue;
+    const auto [share, other_share] = compare_shares(node);
+    if (!is_marker && node.at("depth") == 0 && node.at("count") == rank_count)
+      scale = (share + kernel_share) / std::max(other_share + other_kernel_share, 1e-6);
+    if (!is_straggler(node.at("max_share_member"))) continue;
+    const double excess = share - scale * other_share;
     max_excess = std::max(max_excess, excess);
     candidates.emplace_back(excess, node.at("frame"));
   }
@@ -114,23 +131,26 @@ std::string summarize_profile(const Json& profile, uint64_t rank_count) {
       "The others wait for {}: {} of the time is communication{} there, and {} in the median rank, excluding "
       "waits for a CPU.{}",
       describe_ranks(stragglers), min_wait, stragglers.at("counts_sleep") ? " or sleep" : "", median_wait,
-      frame.empty() ? "" : fmt::format(" The extra time is in {}.", frame));
+      frame.empty()
+          ? ""
+          : fmt::format(" The extra time is in {}.",
+                        frame == evidence::kKernelFrame
+                            ? "system calls or page faults, whose callers only a privileged user can sample"
+                            : frame));
 }
 
-std::string render_table(const Json& profile, uint64_t rank_count) {
-  const double mean_time = profile.at("sum_us").get<double>() / static_cast<double>(rank_count);
-  const auto format_extreme = [&](const Json& time, const std::string& rank) {
-    return fmt::format("{:4.0f}%{}", std::min(100 * time.get<double>() / mean_time, 100.0),
-                       rank.empty() ? "" : " (" + rank + ")");
+std::string render_table(const Json& profile) {
+  const auto format_extreme = [](const Json& share, const std::string& rank) {
+    return fmt::format("{:4.0f}%{}", 100 * share.get<double>(), rank.empty() ? "" : " (" + rank + ")");
   };
   std::string text = fmt::format("{:>6}  {:<15}{:<15}frame\n", "mean", "  min (rank)", "  max (rank)");
   for (const Json& node : profile.at("frames")) {
-    if (node.at("max_us").get<double>() < kMinShownShare * mean_time) continue;
+    if (node.at("max_share").get<double>() < kMinShownShare) continue;
     const std::string frame = node.at("frame");
     text += fmt::format("{:5.1f}%  {:<14} {:<14} {}{}\n",
                         100 * node.at("sum_us").get<double>() / profile.at("sum_us").get<double>(),
-                        format_extreme(node.at("min_us"), node.at("min_member")),
-                        format_extreme(node.at("max_us"), node.at("max_member")),
+                        format_extreme(node.at("min_share"), node.at("min_share_member")),
+                        format_extreme(node.at("max_share"), node.at("max_share_member")),
                         std::string(node.at("depth").get<size_t>(), ' '),
                         escape_control_characters(
                             frame.size() > kMaxFrameBytes ? frame.substr(0, kMaxFrameBytes) + "..." : frame));
@@ -177,10 +197,10 @@ Result<ExitStatus> profile_job(client::Session& session, ProfileOptions options)
   const std::string summary = summarize_profile(profile, rank_count);
   report->document["job"] = *job;
   report->document["summary"] = summary;
-  Status status = write_output(options.format == "json"     ? report->document.dump(2) + '\n'
-                               : options.format == "folded" ? fold_profile(profile)
-                                                            : escape_control_characters(summary) + "\n\n" +
-                                                                  render_table(profile, rank_count));
+  Status status = write_output(options.format == "json" ? report->document.dump(2) + '\n'
+                               : options.format == "folded"
+                                   ? fold_profile(profile)
+                                   : escape_control_characters(summary) + "\n\n" + render_table(profile));
   if (status && !options.folded_path.empty())
     status = write_output_file(options.folded_path, fold_profile(profile));
   if (status && !options.flame_graph_path.empty())

@@ -3,7 +3,6 @@
 # whose calls take many paths of 12 levels, makes the node server keep a call tree of 4,096 nodes for each rank, and
 # copy it for the read. No budget counts the trees. With trigger=0 the paths have 1 level.
 # timeout: 120
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 python3 - << 'END' | compile_c program -g -O0
@@ -20,4 +19,4 @@ sleep 1
 start_session
 timeout 100 tgfs profile job --duration 30s > profile.txt 2>&1 || echo "tgfs profile exited with status $?"
 head -3 profile.txt
-check_known_issue expect_at_most 'peak memory of the node server in MiB' 256 "$(get_memory_mib "$(get_daemon_pid login)" VmHWM)"
+expect_at_most 'peak memory of the node server in MiB' 256 "$(get_memory_mib "$(get_daemon_pid login)" VmHWM)"

@@ -4,7 +4,6 @@
 # descriptor of the node server, and `resume` fails with EMFILE. With trigger=0 the limit is 8,192. As `nobody` it
 # passes, probably because RLIMIT_MEMLOCK then lets fewer ranks have a ring of samples.
 # user: root
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 compile_c program <<< 'int main(void) { for (;;) pause(); }'
@@ -13,10 +12,10 @@ wait_until_idle
 if ((trigger)); then ulimit -n 1024; else ulimit -n 8192; fi
 start_session
 run_tgfs write jobs/job/@all/ctl stop
-check_known_issue expect_status 0
+expect_status 0
 tgfs profile job --duration 20s > profile.txt 2>&1 &
 for attempt in 1 2 3 4 5; do
   sleep 1
   run_tgfs write jobs/job/@all/ctl resume
-  check_known_issue expect_status 0
+  expect_status 0
 done

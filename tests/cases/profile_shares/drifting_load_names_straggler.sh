@@ -4,7 +4,6 @@
 # s.
 # packages: libopenmpi-dev openmpi-bin
 # exclusive: yes
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 CC=mpicc.openmpi compile_c solver -g -O1 -fno-inline -DPERIOD_SECONDS=$((trigger ? 60 : 1)) -lm << 'EOF'
@@ -26,5 +25,5 @@ start_session
 mpirun.openmpi -n 3 ./solver > log &
 wait_until has_lines 3 log
 run_tgfs profile
-check_known_issue expect_status 0
-check_known_issue reject_output '^The others wait for.*communication'
+expect_status 0
+reject_output '^The others wait for.*communication'

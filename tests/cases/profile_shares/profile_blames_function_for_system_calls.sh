@@ -3,7 +3,6 @@
 # write_checkpoint. For a user without privileges, `tgfs profile` may lack the frames of that time, but must not add it
 # to `compute`, nor name `compute` as the cause. With trigger=0 write_checkpoint spends its time in user space.
 # packages: libopenmpi-dev openmpi-bin
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 CC=mpicc.openmpi compile_c solver -g -O1 -fno-inline -DWRITES_FILE=$trigger << 'EOF'
@@ -36,6 +35,6 @@ mpirun.openmpi -n 3 ./solver > log &
 wait_until has_lines 3 log
 start_session
 run_tgfs profile --duration 8s
-check_known_issue expect_status 0
-check_known_issue reject_output 'extra time is in compute'
-check_known_issue expect_at_most 'maximum share of compute, in percent' 60 "$(sed -En 's/.* ([0-9]+)% \(.\) +compute$/\1/p' <<< "$output")"
+expect_status 0
+reject_output 'extra time is in compute'
+expect_at_most 'maximum share of compute, in percent' 60 "$(sed -En 's/.* ([0-9]+)% \(.\) +compute$/\1/p' <<< "$output")"

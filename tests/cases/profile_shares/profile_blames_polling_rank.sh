@@ -4,7 +4,6 @@
 # trigger=0 rank 0 waits in `request.Wait()`.
 # conda: python=3.12 openmpi mpi4py
 # exclusive: yes
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 cat > solver.py << EOF
@@ -29,6 +28,6 @@ wait_until has_lines 2 log
 start_session
 for _ in 1 2; do
   run_tgfs profile
-  check_known_issue expect_status 0
-  check_known_issue reject_output '^The others wait for rank 0 '
+  expect_status 0
+  reject_output '^The others wait for rank 0 '
 done

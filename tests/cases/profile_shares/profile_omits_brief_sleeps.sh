@@ -1,7 +1,6 @@
 #!/bin/bash
 # A rank alternates 400 us of computation with a sleep of 400 us, so it spends over half of its wall time in
 # wait_for_neighbor. `tgfs profile` gives each frame's share of wall time, including blocked time.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 -fno-inline -DPHASE_US=$((trigger ? 400 : 20000)) << 'END'
@@ -15,6 +14,6 @@ END
 start_job 1 ./program
 start_session
 run_tgfs profile job --duration 10s
-check_known_issue expect_status 0
+expect_status 0
 percent=$(awk '$NF == "wait_for_neighbor" {print int($1)}' <<< "$output")
-((${percent:-0} >= 25)) || check_known_issue fail_case "share of wait_for_neighbor: expected about 50%, got ${percent:-0}%: $output"
+((${percent:-0} >= 25)) || fail_case "share of wait_for_neighbor: expected about 50%, got ${percent:-0}%: $output"

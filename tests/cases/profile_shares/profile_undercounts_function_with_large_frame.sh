@@ -1,7 +1,6 @@
 #!/bin/bash
 # A rank spends a quarter of its time in relax_grid, whose local array takes 100 KB of stack, as Fortran's automatic
 # arrays do. `tgfs profile` must give that share: with about 600 samples, 25% has a standard error below 2 points.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 -fno-inline -DARRAY_BYTES=$((trigger ? 100000 : 1000)) << 'END'
@@ -16,7 +15,7 @@ END
 start_job 1 ./program
 start_session
 run_tgfs profile job --duration 30s
-check_known_issue expect_status 0
+expect_status 0
 get_percent() { awk -v frame="$1" '$NF == frame {sum += $1} END {print int(sum)}' <<< "$output"; }
 percent=$((100 * $(get_percent relax_grid) / ($(get_percent relax_grid) + $(get_percent move_particles))))
-((percent >= 17)) || check_known_issue fail_case "share of relax_grid in the two functions: expected 25%, got $percent%"
+((percent >= 17)) || fail_case "share of relax_grid in the two functions: expected 25%, got $percent%"

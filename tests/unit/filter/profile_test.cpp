@@ -1,6 +1,8 @@
 // The filter `profile`, and its choice of stragglers.
+#include <cmath>
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <numbers>
 #include <random>
 
 #include "base/evidence/time_shares.h"
@@ -70,9 +72,46 @@ TEST(Profile, HasEachFramesSumAndExtremes) {
   EXPECT_EQ(
       render_members("profile", {"a;b 3\na 1\n", "a;b 5\na;c 2\n"}),
       R"({"stragglers": {"members": "", "wait_share": 0, "median_wait_share": 0, "counts_sleep": false, "tested_count": 0, "has_equal_helpers": false}, "cpu_waiters": {"members": "", "share": 0, "median_share": 0, "are_awaited": false}, "sum_us": 11, "sample_count": 0, "frames": [
-    {"frame": "a", "depth": 0, "count": 2, "sum_us": 11, "own_us": 1, "min_us": 4, "min_member": "0", "max_us": 7, "max_member": "1"},
-    {"frame": "b", "depth": 1, "count": 2, "sum_us": 8, "own_us": 8, "min_us": 3, "min_member": "0", "max_us": 5, "max_member": "1"},
-    {"frame": "c", "depth": 1, "count": 1, "sum_us": 2, "own_us": 2, "min_us": 0, "min_member": "", "max_us": 2, "max_member": "1"}]})");
+    {"frame": "a", "depth": 0, "count": 2, "sum_us": 11, "own_us": 1, "min_us": 4, "min_member": "0", "max_us": 7, "max_member": "1", "min_share": 1, "min_share_member": "0", "max_share": 1, "max_share_member": "0"},
+    {"frame": "b", "depth": 1, "count": 2, "sum_us": 8, "own_us": 8, "min_us": 3, "min_member": "0", "max_us": 5, "max_member": "1", "min_share": 0.714285, "min_share_member": "1", "max_share": 0.75, "max_share_member": "0"},
+    {"frame": "c", "depth": 1, "count": 1, "sum_us": 2, "own_us": 2, "min_us": 0, "min_member": "", "max_us": 2, "max_member": "1", "min_share": 0, "min_share_member": "", "max_share": 0.285714, "max_share_member": "1"}]})");
+}
+
+TEST(Profile, SharesAreOfEachMembersOwnTime) {
+  EXPECT_THAT(render_members("profile", {"a 500\nb 500\n", "a 100\nb 100\n"}, Format::kText),
+              testing::ContainsRegex(R"(50\.0% +50% \(0\) +50% \(0\) +a)"));
+}
+
+TEST(Profile, MemberThatCommunicatesMostIsNoStraggler) {
+  EXPECT_EQ(find_stragglers_by_use({{.work = 70, .communication = 30}, {.work = 20, .sleep = 80}}), "1");
+}
+
+// The members have equal loads with different phases. The profile covers a sixth of their period.
+TEST(Profile, DriftingLoadsGiveNoStraggler) {
+  for (const size_t member_count : {3, 4, 16}) {
+    for (int start = 0; start < 40; ++start) {
+      const auto get_load = [&](size_t member, size_t period) {
+        const double phase = start / 40.0 + static_cast<double>(member) / static_cast<double>(member_count);
+        return 1 + 0.5 * std::sin(2 * std::numbers::pi * (phase + static_cast<double>(period) / 48));
+      };
+      std::vector<std::string> profiles;
+      for (size_t member = 0; member < member_count; ++member) {
+        profiles.push_back(make_profile([&](size_t period) {
+          double max_load = 0;
+          for (size_t other = 0; other < member_count; ++other)
+            max_load = std::max(max_load, get_load(other, period));
+          return make_use(static_cast<int>(100 * (1 - get_load(member, period) / max_load)));
+        }));
+      }
+      EXPECT_EQ(find_stragglers(profiles), "") << member_count << ' ' << start;
+    }
+  }
+}
+
+TEST(Profile, StragglerThatBecomesSlowerIsNamed) {
+  const std::string waiting =
+      make_profile([](size_t period) { return make_use(40 + 4 * static_cast<int>(period)); });
+  EXPECT_EQ(find_stragglers({waiting, make_profile(0), waiting, waiting}), "1");
 }
 
 TEST(Profile, EndsAtTheCommunicationCallUnlessAsked) {

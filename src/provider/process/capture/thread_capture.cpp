@@ -68,7 +68,9 @@ bool plan_better_snapshot(SnapshotTaker& taker, const StackCopy& copy, const unw
     return std::ranges::count(stack.frames, kInferredCallersFrame, &unwind::Frame::text) > 0;
   };
   taker.options.needs_stop |= taker.is_sample() && copy.has_missed();
-  if (copy.has_missed()) return true;
+  // The memory of a thread that has not run since is that of the snapshot. A later one would favor small
+  // stacks.
+  if (copy.has_missed() && !taker.is_still_paused()) return true;
   if (taker.is_sample()) return copy.has_missed_red_zone() && (!stack.is_complete || has_inferred_callers());
   // A stop of a thread that is already stopped costs it nothing, and proves the callers.
   const bool lacks_registers =

@@ -34,6 +34,8 @@ constexpr Duration kScheduleDuration = 2s;
 // A longer interval was a pause of the node server, or a blocked read. No sample stands for it.
 constexpr Duration kMaxSampledTime = 500ms;
 constexpr Duration kCaptureTimeout = 1s;
+constexpr int kMaxSleepAttemptCount = 12;
+constexpr Duration kSleepRetryDelay = 100us;
 // A main thread that has not run for this long has left its work to other threads.
 constexpr Duration kDormantTime = 1s;
 constexpr std::string_view kThreadFrame = "[thread]";
@@ -99,50 +101,104 @@ class Sampler {
     const TimePoint now = Clock::now();
     const Duration time = now - std::exchange(previous_time_, now);
     // First, because this thread may have taken the CPU of the sampled one, or of one that it waits for.
-    const bool is_running = !read_blocked_context(*process_, thread_id_);
+    const std::optional<BlockedContext> context = read_blocked_context(*process_, thread_id_);
     const ThreadTimes times = read_thread_times(*process_, thread_id_);
     const ThreadTimes change = times - std::exchange(previous_times_, times);
     if (change.running < Duration()) return;  // The thread has exited.
     const HelperObservation helpers =
-        helper_observer_.observe_helpers(process_, thread_id_, is_running, time, random_);
-    const Status status = observe_thread(is_running, helpers.is_awaited, std::min(time, kMaxSampledTime));
+        helper_observer_.observe_helpers(process_, thread_id_, !context, time, random_);
+    IntervalTimes interval{.running = change.running,
+                           .blocked = time - change.running - change.cpu_wait,
+                           .cpu_wait = change.cpu_wait,
+                           .helper_work = helpers.work_time - change.running,
+                           .helper_sleep = helpers.weighted_sleep_time};
+    const Status status =
+        observe_thread(context, helpers.is_awaited, std::min(time, kMaxSampledTime), interval);
     const std::lock_guard lock(state_->mutex);
     if (!status && status.error().code == ESRCH) return;
     state_->has_sample |= status.has_value();
     if (!status) state_->last_error = status.error();
-    const Duration blocked_time = time - change.running - change.cpu_wait;
-    state_->tree.finish_interval(status && time <= kMaxSampledTime
-                                     ? IntervalTimes{.running = change.running,
-                                                     .blocked = blocked_time,
-                                                     .cpu_wait = change.cpu_wait,
-                                                     .helper_work = helpers.work_time - change.running,
-                                                     .helper_sleep = helpers.weighted_sleep_time}
-                                     : IntervalTimes{.unsampled = time});
+    state_->tree.finish_interval(status && time <= kMaxSampledTime ? interval
+                                                                   : IntervalTimes{.unsampled = time});
   }
 
-  Status observe_thread(bool is_running, bool awaits_helper, Duration time) {
+  // `context` is the thread's state at the instant of the observation. Sets the remainders in `times`.
+  Status observe_thread(const std::optional<BlockedContext>& context, bool awaits_helper, Duration time,
+                        IntervalTimes& times) {
     auto address_space = open_address_space(*process_, *modules_);
     if (!address_space) return forward_error(address_space);
     PythonCapture python(*address_space);
-    if (ring_)
-      ring_->take_samples([&](SampledStack& sample) { add_ring_sample(sample, *address_space, python); });
+    // First, because the thread leaves that state.
+    const Status status = context || needs_captures_ || (has_tried_ring_ && !ring_)
+                              ? capture_state(*address_space, python, context, awaits_helper, time)
+                              : Status();
+    if (ring_) {
+      Duration missing_time = times.running;
+      const bool is_full = ring_->take_samples([&](SampledStack& sample) {
+        missing_time -= kSamplePeriod;
+        add_ring_sample(sample, *address_space, python);
+      });
+      // A full ring has had a sample in each period, as far as it reaches.
+      if (has_whole_samples() && ring_->excludes_kernel())
+        (is_full && missing_time > kSamplePeriod ? times.dropped : times.kernel) = missing_time;
+    }
     needs_captures_ |= truncated_count_ >= kMinTruncatedCount && truncated_count_ > sample_count_ / 10;
     if (!std::exchange(has_tried_ring_, true)) ring_ = SampleRing::create(thread_id_, kSamplePeriod);
-    if (has_whole_samples() && is_running) return {};
-    Result<CapturedThread> thread = capture_thread(*address_space, python, thread_id_);
-    if (!thread) return forward_error(thread);
-    const std::optional<BlockedContext>& context = thread->snapshot.blocked_context;
+    return status;
+  }
+
+  // Adds the stack of the state `context`. If the thread has left it, a later stack would be that of other
+  // work, so the time goes to the remainder.
+  Status capture_state(AddressSpace& address_space, PythonCapture& python,
+                       const std::optional<BlockedContext>& context, bool awaits_helper, Duration time) {
+    // A timer's sample lacks the outer part of a large stack, and the capture would then take a later one.
+    Result<CapturedThread> thread =
+        context
+            ? capture_sleep(address_space, python, *context)
+            : capture_thread(address_space, python, {.thread_id = thread_id_, .needs_stop = needs_captures_});
+    if (!thread && thread.error().code != ECANCELED) return forward_error(thread);
+    if (!thread || thread->snapshot.blocked_context.has_value() != context.has_value()) {
+      add_remainder(context ? ThreadState::kBlocked : ThreadState::kRunning, evidence::kUnsampledFrame, time);
+      return {};
+    }
     if (context && context->system_call == SYS_futex) {
       if (thread_id_ == process_->get_pid()) dormant_frames_ = thread->stack.frames;
       // The threads of a dormant main thread are not its helpers: they stand for the rank.
       awaits_helper &= thread_id_ != process_->get_pid() || !is_main_dormant();
-      time = append_awaited_thread(*address_space, python, thread->stack, time);
+      time = append_awaited_thread(address_space, python, thread->stack, time);
     }
-    // Each state has its exact time, so a thread that has woken meanwhile is no sample of the blocked one.
-    if (!context && has_whole_samples()) return {};
     const ThreadState blocked_state = awaits_helper ? ThreadState::kAwaitingHelper : ThreadState::kBlocked;
     add_sample(context ? blocked_state : ThreadState::kRunning, std::move(thread->stack), time);
     return {};
+  }
+
+  // A brief sleep can end before its stack is read, so a later one at the same instruction and stack pointer
+  // counts too. Returns ECANCELED without one.
+  Result<CapturedThread> capture_sleep(AddressSpace& address_space, PythonCapture& python,
+                                       const BlockedContext& context) {
+    const auto is_same_sleep = [&](const std::optional<BlockedContext>& other) {
+      return other && other->system_call == context.system_call &&
+             other->registers[unwind::kStackPointer] == context.registers[unwind::kStackPointer] &&
+             other->registers[unwind::kProgramCounter] == context.registers[unwind::kProgramCounter];
+    };
+    bool is_stopped = false;  // By a signal. Its registers can need a tracer.
+    for (int attempt = 0; attempt < kMaxSleepAttemptCount; ++attempt) {
+      if (attempt > 0) {
+        std::this_thread::sleep_for(kSleepRetryDelay);
+        if (!is_same_sleep(read_blocked_context(*process_, thread_id_))) continue;
+        is_stopped = read_thread_status(*process_, thread_id_).value_or(ThreadStatus()).state == 'T';
+      }
+      auto thread = capture_thread(
+          address_space, python, {.thread_id = thread_id_, .needs_stop = true, .forbids_stop = !is_stopped});
+      if (thread ? is_same_sleep(thread->snapshot.blocked_context) : thread.error().code != ECANCELED)
+        return thread;
+    }
+    return make_error(ECANCELED, "the thread has left its sleep");
+  }
+
+  void add_remainder(ThreadState state, std::string_view frame, Duration weight) {
+    const std::lock_guard lock(state_->mutex);
+    state_->tree.add_sample(state, {.frames = {{.text = std::string(frame)}}, .is_complete = true}, weight);
   }
 
   void add_sample(ThreadState state, unwind::Stack stack, Duration weight) {
@@ -156,8 +212,8 @@ class Sampler {
   }
 
   static Result<CapturedThread> capture_thread(AddressSpace& address_space, PythonCapture& python,
-                                               pid_t thread_id) {
-    const CaptureOptions options{.thread_id = thread_id, .deadline = Clock::now() + kCaptureTimeout};
+                                               CaptureOptions options) {
+    options.deadline = Clock::now() + kCaptureTimeout;
     auto threads = python.get_installation()
                        ? python.capture_threads(ThreadSelection::kMain, {}, {}, options)
                        : capture_threads(address_space, ThreadSelection::kMain, {}, options);
@@ -172,16 +228,14 @@ class Sampler {
     const std::optional<AwaitedThread> awaited =
         thread_chooser_.choose_thread(*process_, thread_id_, is_main_dormant(), random_);
     const Result<CapturedThread> thread =
-        awaited ? capture_thread(address_space, python, awaited->id) : make_error(ESRCH, "no thread");
+        awaited ? capture_thread(address_space, python, {.thread_id = awaited->id})
+                : make_error(ESRCH, "no thread");
     if (!thread) return time;
     stack.frames.push_back({.text = std::string(kThreadFrame)});
     stack.frames.insert(stack.frames.end(), thread->stack.frames.begin(), thread->stack.frames.end());
     if (thread->snapshot.blocked_context) return time;
     const auto cpu_wait = std::chrono::duration_cast<Duration>(time * awaited->cpu_wait_share);
-    const std::lock_guard lock(state_->mutex);
-    state_->tree.add_sample(ThreadState::kBlocked,
-                            {.frames = {{.text = std::string(kCpuWaitFrame)}}, .is_complete = true},
-                            cpu_wait);
+    add_remainder(ThreadState::kBlocked, evidence::kCpuWaitFrame, cpu_wait);
     return time - cpu_wait;
   }
 
@@ -239,7 +293,7 @@ Profiler::~Profiler() { state_->is_closed = true; }
 Result<CallTree> Profiler::copy_samples() const {
   const std::lock_guard lock(state_->mutex);
   if (!state_->has_sample && state_->last_error) return tl::unexpected(*state_->last_error);
-  return state_->tree;
+  return state_->tree.copy_samples();
 }
 
 }  // namespace tgfs::process

@@ -7,6 +7,7 @@
 #include <atomic>
 #include <cstring>
 
+#include "base/common/file_descriptor.h"
 #include "provider/arch/user_registers.h"
 
 namespace tgfs::process {
@@ -49,18 +50,21 @@ std::unique_ptr<SampleRing> SampleRing::create(pid_t thread_id, Duration period)
   }
   void* mapping = mmap(nullptr, get_mapping_size(), PROT_READ | PROT_WRITE, MAP_SHARED, event.get(), 0);
   if (mapping == MAP_FAILED) return nullptr;
-  return std::make_unique<SampleRing>(std::move(event), static_cast<perf_event_mmap_page*>(mapping));
+  return std::make_unique<SampleRing>(static_cast<perf_event_mmap_page*>(mapping),
+                                      attributes.exclude_kernel != 0);
 }
 
 SampleRing::~SampleRing() { munmap(ring_, get_mapping_size()); }
 
-void SampleRing::take_samples(absl::FunctionRef<void(SampledStack&)> visit) {
+bool SampleRing::take_samples(absl::FunctionRef<void(SampledStack&)> visit) {
   const auto* data = reinterpret_cast<const char*>(ring_) + ring_->data_offset;
   // Records are aligned to words, so no word wraps around.
   const auto read_word = [data](uint64_t position) {
     return *reinterpret_cast<const uint64_t*>(data + position % kRingBytes);
   };
   const uint64_t head = std::atomic_ref(ring_->data_head);
+  const bool is_full = head - ring_->data_tail + kStackBytes >= kRingBytes;
+  SampledStack sample;
   for (uint64_t position = ring_->data_tail; position < head;) {
     const auto* header = reinterpret_cast<const perf_event_header*>(data + position % kRingBytes);
     const uint64_t end = position + header->size;
@@ -72,13 +76,14 @@ void SampleRing::take_samples(absl::FunctionRef<void(SampledStack&)> visit) {
       const size_t offset = (position + 2 * sizeof(uint64_t)) % kRingBytes;
       const size_t size = std::min<uint64_t>(read_word(end - sizeof(uint64_t)), kStackBytes);
       const size_t first_size = std::min(size, kRingBytes - offset);
-      sample_.registers = arch::convert_sampled_registers(values);
-      sample_.bytes.assign(data + offset, first_size).append(data, size - first_size);
-      sample_.has_missed = false;
-      visit(sample_);
+      sample.registers = arch::convert_sampled_registers(values);
+      sample.bytes.assign(data + offset, first_size).append(data, size - first_size);
+      sample.has_missed = false;
+      visit(sample);
     }
     std::atomic_ref(ring_->data_tail) = position = end;
   }
+  return is_full;
 }
 
 }  // namespace tgfs::process

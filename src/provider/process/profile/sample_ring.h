@@ -5,7 +5,6 @@
 
 #include <memory>
 
-#include "base/common/file_descriptor.h"
 #include "base/common/time.h"
 #include "provider/unwind/machine_state.h"
 
@@ -29,17 +28,18 @@ class SampleRing {
   // each that ends in user mode. Returns null if the kernel refuses, or the user has no lockable memory left.
   static std::unique_ptr<SampleRing> create(pid_t thread_id, Duration period);
 
-  SampleRing(FileDescriptor event, perf_event_mmap_page* ring) : event_(std::move(event)), ring_(ring) {}
+  SampleRing(perf_event_mmap_page* ring, bool excludes_kernel)
+      : ring_(ring), excludes_kernel_(excludes_kernel) {}
   SampleRing(const SampleRing&) = delete;
   ~SampleRing();
 
-  // The ring holds 7 samples, and drops later ones.
-  void take_samples(absl::FunctionRef<void(SampledStack&)> visit);
+  bool excludes_kernel() const { return excludes_kernel_; }
+  // The ring holds 7 samples, and drops later ones. Returns whether it may have done so.
+  bool take_samples(absl::FunctionRef<void(SampledStack&)> visit);
 
  private:
-  FileDescriptor event_;
-  perf_event_mmap_page* ring_;
-  SampledStack sample_;
+  perf_event_mmap_page* ring_;  // The mapping keeps the event, so a ring takes no descriptor.
+  bool excludes_kernel_;
 };
 
 }  // namespace tgfs::process
