@@ -94,8 +94,9 @@ std::optional<Call> classify_call(std::span<const std::string> frames, size_t in
       return get_function_name(frame).find("_progress") != std::string_view::npos;
     };
     if (!kind && std::ranges::none_of(frames.subspan(index), is_progress_engine)) return std::nullopt;
+    const bool is_one_sided = operation.starts_with("win_lock") || operation.starts_with("win_unlock");
     operation.front() = absl::ascii_toupper(operation.front());
-    return Call{index, "MPI_" + operation, kind.value_or(CallKind::kInternal)};
+    return Call{index, "MPI_" + operation, kind.value_or(CallKind::kInternal), false, is_one_sided};
   }
   // PyTorch waits for every operation in the same native function, so the Python caller names the operation.
   const auto callers = frames.first(index);
@@ -108,6 +109,7 @@ std::optional<Call> classify_call(std::span<const std::string> frames, size_t in
   if (contains_match(name, kCollectiveCall)) call.kind = CallKind::kCollective;
   if (contains_match(name, kPointToPointCall)) call.kind = CallKind::kPointToPoint;
   if (contains_match(name, kPollCall)) call.kind = CallKind::kPoll;
+  call.is_one_sided = name.find("Store::") != std::string_view::npos || name.ends_with("_set_lock");
   return call;
 }
 
@@ -134,6 +136,10 @@ std::optional<Call> find_waiting_call(std::span<const std::string> frames, size_
     return Call{index, "the GPU's driver", CallKind::kInternal, true};
   }
   return std::nullopt;
+}
+
+bool is_gathering_call(std::string_view name) {
+  return name == "MPI_Reduce" || name == "MPI_Gather" || name == "MPI_Gatherv";
 }
 
 bool is_python_frame(std::string_view frame) { return frame.find(".py:") != std::string_view::npos; }

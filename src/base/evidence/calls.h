@@ -25,11 +25,16 @@ struct Call {
   CallKind kind = CallKind::kCollective;
   // It waits for a GPU, whose work is not visible, and may itself wait for other ranks.
   bool awaits_device = false;
+  // It accesses a window or a key-value store, so it can return although no other rank has acted.
+  bool is_one_sided = false;
 };
 
 // Returns the outermost call in `frames` that waits for other ranks or for a device. A local call, such as
 // MPI_Pack or MPI_File_write, is none. The search starts at `min_index`.
 std::optional<Call> find_waiting_call(std::span<const std::string> frames, size_t min_index = 0);
+
+// Whether `name` is a collective from which a rank can return before the root has every contribution.
+bool is_gathering_call(std::string_view name);
 
 bool is_python_frame(std::string_view frame);
 // Whether `frame` reads a clock.

@@ -63,7 +63,7 @@ struct Operation {
   // The collectives that this rank has started on the communicator, if the library counts them.
   std::optional<int64_t> collective_count;
   std::string unknown_reason;  // Why a field that applies is empty.
-  MessagePeer awaited_peer;    // Of MPI_Reduce, a rank whose contribution has not arrived.
+  MessagePeer awaited_peer;    // Of a gathering call, a rank whose contribution has not arrived.
 
   auto operator<=>(const Operation&) const = default;
 };

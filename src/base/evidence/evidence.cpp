@@ -70,6 +70,8 @@ bool parse_field(std::string_view name, std::string_view value, Thread& thread) 
   if (name == "loop") thread.loop_locations.emplace_back(value);
   if (name == "location") thread.location = value;
   if (name == "orphan") thread.is_orphan = value == "true";
+  if (name == "unknown_owner") thread.has_unknown_owner = value == "true";
+  if (name == "may_send_datagrams") thread.may_send_datagrams = value == "true";
   if (name == "busy") thread.is_busy = value == "true";
   if (name == "library_thread") thread.is_library_thread = value == "true";
   if (name == "pending_timer") thread.has_pending_timer = value == "true";
@@ -124,6 +126,8 @@ std::string format_evidence(const Evidence& evidence) {
     if (thread.hidden_waker != HiddenWaker::kNone)
       append_field(text, "hidden_waker", kHiddenWakerNames[static_cast<size_t>(thread.hidden_waker)]);
     if (thread.is_orphan) append_field(text, "orphan", "true");
+    if (thread.has_unknown_owner) append_field(text, "unknown_owner", "true");
+    if (thread.may_send_datagrams) append_field(text, "may_send_datagrams", "true");
     if (thread.is_library_thread) append_field(text, "library_thread", "true");
     if (thread.has_pending_timer) append_field(text, "pending_timer", "true");
     if (thread.program_frame_count > 0)

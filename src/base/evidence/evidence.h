@@ -93,6 +93,11 @@ struct Thread {
   std::optional<uint32_t> child_index;  // Empty for a thread of the process itself.
   uint32_t index = 0;
   bool is_orphan = false;  // Its process has the rank's variables, but is no descendant.
+  // Its process only shares the process group of the rank's launcher, which may have started it.
+  bool has_unknown_owner = false;
+  // Its process has a UDP socket, and the network namespace sends datagrams at least half as often as it
+  // wakes.
+  bool may_send_datagrams = false;
   Activity activity = Activity::kUnknown;
   Volume moved_data = Volume::kNone;
   bool is_busy = false;            // It computed in most samples, in contrast to waiting or polling.

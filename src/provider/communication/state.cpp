@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "base/evidence/calls.h"
+
 namespace tgfs::communication {
 namespace {
 
@@ -59,7 +61,7 @@ evidence::Operation describe_request(const State& state, const Request& request)
       request.group && request.peer ? request.group->find_world_rank(*request.peer) : std::nullopt;
   if (request.kind == OperationKind::kCollective) {
     operation.root = peer;
-    const auto source = request.group && request.awaited_peer && request.call == "MPI_Reduce"
+    const auto source = request.group && request.awaited_peer && evidence::is_gathering_call(request.call)
                             ? request.group->find_world_rank(*request.awaited_peer)
                             : std::nullopt;
     if (source)

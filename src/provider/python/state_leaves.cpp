@@ -2,21 +2,26 @@
 
 #include <algorithm>
 #include <bit>
+#include <charconv>
 #include <unordered_set>
 
 #include "base/common/digest.h"
+#include "provider/python/arrays.h"
 #include "provider/python/bindings.h"
 
 namespace tgfs::python {
 namespace {
 
 using Kind = Value::Kind;
+using Origin = StateLeaf::Origin;
 
 constexpr unsigned kMaxDepth = 3;
 constexpr size_t kMaxNodeCount = 2 * kMaxStateLeafCount;
 constexpr size_t kMaxAttributeCount = 128;
 constexpr size_t kMaxItemCount = 32;
 constexpr size_t kMaxLoopDepth = 4;
+constexpr size_t kMaxArrayCount = 16;
+constexpr size_t kMaxOperandCount = 16;
 constexpr uint64_t kIntegerTag = 3;  // Py_INT_TAG.
 
 struct Node {
@@ -68,7 +73,7 @@ class LeafCollector {
       if (is_iterator) {
         add_node({make_key(index + 1, "loop"), object, 0});
       } else {
-        leaves_.push_back({make_key(index + 1, "loop"), position >> 2, Kind::kInteger});
+        leaves_.push_back({make_key(index + 1, "loop"), position >> 2, Kind::kInteger, Origin::kIterator});
       }
     }
   }
@@ -102,20 +107,65 @@ class LeafCollector {
   void visit_node(const Node& node) {
     const Value value = read_value(reader_, node.object);
     if (value.kind == Kind::kUnreadable || value.kind == Kind::kDefinition) return;
-    if (value.kind != Kind::kOther) {
+    // A string that has no other reference is no item of the program's input. The count is the first field,
+    // except without the GIL.
+    if (value.kind == Kind::kString && reader_.read_value<uint32_t>(node.object) == 1) {
+      add_text(node.key, value.text);
+    } else if (value.kind != Kind::kOther) {
       leaves_.push_back({node.key, encode_value(value), value.kind});
     } else if (value.text == "list_iterator" || value.text == "tuple_iterator" || value.text == "enumerate" ||
                value.text == "range_iterator") {
       // The position directly follows the object header.
-      leaves_.push_back(
-          {node.key, reader_.read_word(node.object + reader_.get_layout().object_length), Kind::kInteger});
+      leaves_.push_back({node.key, reader_.read_word(node.object + reader_.get_layout().object_length),
+                         Kind::kInteger, Origin::kIterator});
       if (reader_.take_failure()) leaves_.pop_back();
+    } else if (value.text == "numpy.ndarray" || value.text == "array.array" || value.text == "Tensor" ||
+               value.text == "Parameter") {
+      add_array(node);
+    } else if (const auto text = format_scalar(reader_, node.object)) {
+      leaves_.push_back({node.key, compute_digest(*text).low, Kind::kOther});
     }
     const bool has_references = value.kind == Kind::kSized || value.kind == Kind::kOther;
     if (has_references && node.depth < kMaxDepth && nodes_.size() < kMaxNodeCount &&
         expanded_objects_.insert(node.object).second) {
       add_children(node);
     }
+  }
+
+  void add_text(uint64_t key, std::string_view text) {
+    constexpr size_t kMaxDigitCount = 15;  // A double has them exactly.
+    std::string remainder;
+    for (uint64_t number_key = key; !text.empty();) {
+      if (text.front() < '0' || text.front() > '9') {
+        remainder += text.front();
+        text.remove_prefix(1);
+        continue;
+      }
+      const std::string_view digits = text.substr(0, kMaxDigitCount);
+      double real = 0;
+      const size_t size =
+          std::from_chars(digits.begin(), digits.end(), real, std::chars_format::fixed).ptr - digits.begin();
+      const bool is_integer = digits.substr(0, size - 1).find('.') == std::string_view::npos;
+      number_key = make_key(number_key, "number");
+      leaves_.push_back({number_key, is_integer ? static_cast<uint64_t>(real) : std::bit_cast<uint64_t>(real),
+                         is_integer ? Kind::kInteger : Kind::kFloat, Origin::kText});
+      remainder += '0';
+      text.remove_prefix(size);
+    }
+    leaves_.push_back({key, compute_digest(remainder).low, Kind::kString});
+  }
+
+  void add_array(const Node& node) {
+    const auto array = array_count_++ < kMaxArrayCount ? find_array(reader_, node.object) : std::nullopt;
+    if (!array || !array->number) return;
+    const values::ArrayView& view = array->parts.front().view;
+    // With positive strides, the array's memory has at least as many bytes from the first element on.
+    if (std::ranges::any_of(view.dimensions, [](const values::Dimension& dimension) {
+          return dimension.byte_stride <= 0 && dimension.count != 1;
+        }))
+      return;
+    leaves_.push_back({make_key(node.key, "buffer"), view.address, Kind::kOther, Origin::kBuffer,
+                       std::min<uint64_t>(view.count_elements(), UINT32_MAX) * array->number->size});
   }
 
   void add_children(const Node& node) {
@@ -133,6 +183,7 @@ class LeafCollector {
   std::vector<Node> nodes_;  // The queue of the search.
   std::unordered_set<uint64_t> expanded_objects_;
   std::vector<StateLeaf> leaves_;
+  size_t array_count_ = 0;
 };
 
 }  // namespace
@@ -141,6 +192,18 @@ std::vector<StateLeaf> read_state_leaves(ObjectReader& reader, const Frame& fram
   LeafCollector collector(reader);
   collector.add_roots(frame);
   return collector.collect_leaves();
+}
+
+std::optional<double> read_numeric_argument(ObjectReader& reader, const Frame& frame) {
+  const uint64_t value_stack = read_locals(reader, frame).value_stack;
+  for (size_t index = 0; index < kMaxOperandCount && value_stack != 0; ++index) {
+    const uint64_t object = remove_reference_tag(reader.read_word(value_stack + index * sizeof(uint64_t)));
+    if (reader.take_failure()) break;
+    const Value value = object == 0 ? Value() : read_value(reader, object);
+    if (value.kind == Kind::kFloat) return value.real;
+    if (value.kind == Kind::kInteger) return static_cast<double>(value.integer);
+  }
+  return std::nullopt;
 }
 
 }  // namespace tgfs::python

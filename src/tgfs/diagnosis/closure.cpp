@@ -106,8 +106,12 @@ std::string describe_unknown_waker(const Evidence& evidence, bool may_hold_await
   }
   // No child ends a call of MPI. But it may release a lock, resume its rank, or do the work of one that is
   // idle.
-  if (evidence.threads.back().child_index && (!is_in_call || may_hold_awaited_lock))
-    return "the children and background commands";
+  // A process of an unknown owner does no work of a rank whose own waits are closed.
+  const bool has_child = std::ranges::any_of(evidence.threads, [&](const Thread& thread) {
+    return thread.child_index &&
+           (!thread.has_unknown_owner || evidence.threads.front().wait.kind == WaitKind::kStopped);
+  });
+  if (has_child && (!is_in_call || may_hold_awaited_lock)) return "the children and background commands";
   return evidence.traffic != Volume::kNone && is_in_call ? "the purpose of the traffic" : "";
 }
 

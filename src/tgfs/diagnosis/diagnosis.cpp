@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "tgfs/diagnosis/ambiguous_work.h"
 #include "tgfs/diagnosis/closure.h"
 #include "tgfs/diagnosis/explanation.h"
 #include "tgfs/diagnosis/lagging_ranks.h"
@@ -171,36 +172,20 @@ class VerdictBuilder {
     return "";
   }
 
-  // Returns the ranks that count between their tests for a message, unless some rank is stuck outside a call.
-  // Their counter may be the index of a search, which the other ranks wait for.
-  RangeSet find_counting_pollers() const {
-    if (!std::ranges::all_of(groups_, &Finding::awaits_ranks, &RankGroup::finding)) return {};
-    RankBitmap pollers;
-    for (const auto& [ranks, evidence] : observation_.classes) {
-      const Thread& thread = evidence.threads.front();
-      // The counter of a busy thread may be that of a delay.
-      if (thread.activity != Activity::kChanges || thread.is_busy) continue;
-      const auto call = find_call(thread);
-      if (call && call->kind == evidence::CallKind::kPoll) pollers.add_ranks(ranks);
-    }
-    return pollers.make_set();
-  }
-
   Diagnosis report_no_progress() const {
     const WaitGraph graph(observation_, groups_);
-    if (const RangeSet pollers = find_counting_pollers(); !pollers.empty()) {
-      Diagnosis diagnosis = report_suspects(graph, {});
-      diagnosis.summary =
-          explainer_.format_subject(pollers, "counts", "count") +
-          " between tests for a message, which is either work or a count of retries. The file "
-          "`variables` would decide it.";
-      return diagnosis;
-    }
     std::vector<Remark> wakers = list_unknown_wakers(observation_.classes);
     if (wakers.empty()) {
       const std::string_view waker = find_job_waker(graph);
       if (waker.empty()) return report_suspects(graph, {Verdict::kHung});
       wakers.push_back({graph.get_all_ranks() - observation_.exited_ranks, std::string(waker)});
+    }
+    if (const auto work = find_ambiguous_work(observation_.classes, groups_, graph)) {
+      Diagnosis diagnosis = report_suspects(graph, {});
+      diagnosis.summary =
+          fmt::format("{} {}", explainer_.format_subject(work->ranks, work->singular_verb, work->plural_verb),
+                      work->text);
+      return diagnosis;
     }
     return report_suspects(graph, {.verdict = Verdict::kStalled,
                                    .other_activity = list_other_activity(observation_.classes),

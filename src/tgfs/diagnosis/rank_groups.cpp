@@ -37,7 +37,9 @@ std::vector<RankGroup> group_ranks(const Observation& observation) {
     Finding finding = find_rank_state(evidence, context);
     RankGroup& group = groups_by_position[{finding.state, make_position_key(finding)}];
     const evidence::Thread& thread = finding.get_last_thread();
-    if (thread.wait.peer.is_rank()) group.peer_waits.emplace_back(ranks, thread.wait);
+    // An event loop waits for any of its peers.
+    if (thread.wait.peer.is_rank() && !is_framework_loop(thread))
+      group.peer_waits.emplace_back(ranks, thread.wait);
     const std::optional<evidence::Call> call = group.finding.call;
     const bool has_other_call = call && finding.call && call->kind != finding.call->kind;
     if (group.ranks.empty() || ranks.front() < group.ranks.front()) group.finding = std::move(finding);

@@ -71,8 +71,10 @@ State classify_thread(const Thread& thread, const std::optional<evidence::Call>&
   const bool causes_traffic =
       !thread.child_index && thread.wait.kind != WaitKind::kStopped && !(call && call->awaits_device) &&
       (call || thread.activity > Activity::kIdle || thread.wait.kind == WaitKind::kCondition);
-  if (thread.activity == Activity::kAdvances ||
-      (thread.moved_data == Volume::kBulk && !(context.has_store_retries() && call)) ||
+  const bool has_own_progress =
+      thread.activity == Activity::kAdvances ||
+      (thread.moved_data == Volume::kBulk && !(context.has_store_retries() && call));
+  if ((has_own_progress && !is_framework_loop(thread)) ||
       (traffic == Volume::kBulk && causes_traffic && !is_retry))
     return State::kAdvances;
   return thread.activity == Activity::kUnknown ? State::kNeedsSamples : classify_wait(thread, call, context);
@@ -104,7 +106,7 @@ Finding follow_owners(const Evidence& evidence, const Thread& first_thread, Volu
 // thread of the program.
 Finding follow_main_thread(const Evidence& evidence, const JobContext& context) {
   const auto first_thread = std::ranges::find_if(evidence.threads, [](const Thread& thread) {
-    return !thread.child_index && !thread.is_library_thread;
+    return !thread.child_index && !thread.is_library_thread && !is_framework_loop(thread);
   });
   const Thread& main_thread = evidence.threads.front();
   const bool is_delegated = first_thread != evidence.threads.end() && !find_call(main_thread);
@@ -131,6 +133,9 @@ bool is_relevant(const Finding& own, const Finding& other, const JobContext& con
   const bool is_library_worker = thread.is_library_thread && (thread.index != 0 || !thread.child_index);
   const bool awaits_child = own.get_last_thread().wait.peer.kind == Peer::Kind::kChild;
   if (context.is_background_thread(thread) || (is_library_worker && awaits_child)) return false;
+  // The event loop of a library serves its rank's wait, and is not its cause.
+  if (is_library_worker && thread.wait.timeout_ms && thread.wait.system_call.starts_with("epoll"))
+    return false;
   if (other.state == State::kAdvances) return !is_library_worker && own.state >= State::kPolls;
   return other.state < State::kPolls ||
          (!is_library_worker && (thread.child_index || thread.activity == Activity::kIdle));
@@ -144,7 +149,8 @@ Finding find_cause(const Evidence& evidence, const JobContext& context) {
 
   std::optional<Finding> cause;
   for (const Thread& thread : evidence.threads) {
-    if (std::ranges::count(own.chain, &thread) > 0) continue;
+    if (std::ranges::count(own.chain, &thread) > 0 || thread.has_unknown_owner || is_framework_loop(thread))
+      continue;
     Finding other = follow_owners(evidence, thread, Volume::kNone, context);
     if (!is_relevant(own, other, context)) continue;
     // Of threads in one state, the deepest is the one that the others wait for, as in a team of OpenMP
@@ -166,7 +172,16 @@ Finding find_cause(const Evidence& evidence, const JobContext& context) {
 }  // namespace
 
 std::optional<evidence::Call> find_call(const Thread& thread) {
-  return evidence::find_waiting_call(thread.frames, thread.program_frame_count);
+  auto call = evidence::find_waiting_call(thread.frames, thread.program_frame_count);
+  if (call && call->is_one_sided &&
+      (thread.activity == Activity::kRepeats || thread.activity == Activity::kChanges))
+    call->kind = CallKind::kPoll;
+  return call;
+}
+
+bool is_framework_loop(const Thread& thread) {
+  return thread.index == 0 && !thread.child_index && !thread.is_busy && !thread.library_location.empty() &&
+         thread.wait.timeout_ms && thread.wait.system_call.starts_with("epoll");
 }
 
 const Thread* find_owner(const Evidence& evidence, const Thread& waiter) {
@@ -181,7 +196,8 @@ void JobContext::add_rank(const Evidence& evidence) {
   const Finding finding = follow_main_thread(evidence, JobContext());
   if (finding.call && finding.get_last_thread().activity != Activity::kAdvances) {
     const std::string& name = finding.call->name;
-    has_lock_retries_ |= name.starts_with("MPI_Win_lock") || name.ends_with("_set_lock");
+    has_lock_retries_ |= name.starts_with("MPI_Win_lock") || name.ends_with("_set_lock") ||
+                         (name.starts_with("MPI_Win_unlock") && finding.call->kind == CallKind::kPoll);
     has_store_retries_ |= evidence.traffic >= Volume::kLittle && name.find("Store::") != std::string::npos;
   }
   if (finding.state != State::kCommunicates) return;

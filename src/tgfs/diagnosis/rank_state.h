@@ -45,8 +45,8 @@ class JobContext {
 
   // Whether the job communicates through a library. Its own sockets to other hosts are then I/O.
   bool has_library_calls() const { return has_library_calls_; }
-  // Whether a rank waits for the lock of a window. Its retries are traffic for every rank that has the
-  // window.
+  // Whether a rank waits for the lock of a window, or keeps taking it. Its retries are traffic for every rank
+  // that has the window.
   bool has_lock_retries() const { return has_lock_retries_; }
   // Whether a rank moves data while it stays in one call of a key-value store. It may only repeat a request,
   // which is also traffic for the rank that serves the store.
@@ -65,7 +65,11 @@ class JobContext {
   std::set<std::string> background_threads_;
 };
 
+// A one-sided call that the thread repeats is a poll.
 std::optional<evidence::Call> find_call(const evidence::Thread& thread);
+// Whether `thread` is a main thread that the program has handed to the event loop of a framework. Heartbeats
+// change its variables, and monitors read files in it.
+bool is_framework_loop(const evidence::Thread& thread);
 // Returns the thread that holds the mutex or the GIL that `waiter` awaits, or that it joins. May return null.
 const evidence::Thread* find_owner(const evidence::Evidence& evidence, const evidence::Thread& waiter);
 

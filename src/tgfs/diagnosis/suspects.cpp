@@ -18,11 +18,6 @@ constexpr size_t kMaxTrimCount = 4;
 // Rank 0 often runs other code by design, as a manager or the root of a collective.
 bool is_only_rank_zero(const RangeSet& ranks) { return ranks == RangeSet::from_value(0); }
 
-// Whether `call` is a collective from which a rank can return before the root has every contribution.
-bool is_gathering_call(std::string_view call) {
-  return call == "MPI_Reduce" || call == "MPI_Gather" || call == "MPI_Gatherv";
-}
-
 // A monitor polls by design, a manager waits for its threads, and a majority that has exited has finished.
 bool may_be_idle_by_design(const RankGroup& group, uint64_t rank_count) {
   return group.finding.state == State::kPolls ||
@@ -48,9 +43,10 @@ std::vector<const RankGroup*> list_sinks(const Groups& groups, const WaitGraph& 
   const auto compute_key = [&](const RankGroup& group) {
     const State state = group.finding.state;
     const bool is_independent = state == State::kBlocked && !group.has_exited() && !awaits_socket(&group);
+    const bool has_timeout = !group.has_exited() && group.finding.get_last_thread().wait.timeout_ms;
     return std::tuple(state > State::kStopped, group.has_exited() && !may_await_exited_rank,
                       2 * group.ranks.size() > rank_count, may_be_idle_by_design(group, rank_count),
-                      group.ranks.size(), !is_independent, !group.has_exited(), state);
+                      group.ranks.size(), !is_independent, !group.has_exited(), state, has_timeout);
   };
   // A key takes a pass over the group's ranges, which can be millions.
   std::multimap<decltype(compute_key(groups.front())), const RankGroup*> sorted_sinks;
@@ -118,7 +114,6 @@ Suspects select_among_collectives(Groups parts, const WaitGraph& graph, bool has
 // `senders` are in one collective, and `receivers` wait for messages.
 Suspects select_beside_collective(const RangeSet& senders, const RangeSet& receivers,
                                   const WaitGraph& graph) {
-  const RangeSet awaited = graph.find_awaited_ranks(receivers).value_or(RangeSet()) & senders;
   RangeSet servers;  // They receive from any source.
   size_t queued_count = 0;
   for (const WaitGraph::Edge& edge : graph.get_edges()) {
@@ -126,6 +121,13 @@ Suspects select_beside_collective(const RangeSet& senders, const RangeSet& recei
     if (edge.operation.kind == evidence::OperationKind::kUnmatched && receivers.includes(edge.ranks))
       ++queued_count;
   }
+  const RangeSet clients = receivers - servers;
+  const std::optional<RangeSet> sources = graph.find_awaited_ranks(clients);
+  const RangeSet awaited = sources.value_or(RangeSet()) & senders;
+  // If the other receivers wait for the servers, only the ranks in the collective could still send to those.
+  if (awaited.empty() && sources && !(*sources & servers).empty() && !senders.empty() &&
+      senders.size() <= receivers.size())
+    return {{senders, Role::kAwaitedPeer}};
   // Of several receivers with unknown peers, any may only wait for the culprit.
   const bool is_identified =
       (receivers.size() == 1 || servers.includes(receivers)) && senders.size() > receivers.size();
@@ -139,6 +141,31 @@ Suspects select_beside_collective(const RangeSet& senders, const RangeSet& recei
   });
   if (has_stray_message || awaited.size() < receivers.size()) return {{awaited, Role::kAwaitedPeer}};
   return {{receivers}, {awaited, Role::kAwaitedPeer}};
+}
+
+// The ranks that have contributed to a gathering call leave it, so those that remain are a minority also if
+// another rank has skipped the call.
+Suspects resolve_gathering_call(Suspects suspects, const Groups& collectives, const WaitGraph& graph) {
+  const RangeSet gathering_ranks = suspects.front().ranks;
+  const auto group = std::ranges::find(collectives, gathering_ranks, &RankGroup::ranks);
+  if (group == collectives.end() || !evidence::is_gathering_call(group->finding.call->name)) return suspects;
+  RangeSet awaited_ranks;
+  int64_t root = 0;
+  for (const WaitGraph::Edge& edge : graph.get_edges()) {
+    if (!gathering_ranks.includes(edge.ranks)) continue;
+    root = edge.operation.root.value_or(root);
+    if (edge.operation.awaited_peer.kind == evidence::MessagePeer::Kind::kRelative)
+      awaited_ranks |= graph.shift_ranks(edge.ranks, edge.operation.awaited_peer.number);
+  }
+  const Culprits contributors{(awaited_ranks & graph.get_all_ranks()) - gathering_ranks, Role::kAwaitedPeer};
+  // The root and the inner ranks of the library's tree wait for the rank that has skipped the call.
+  const bool has_root = gathering_ranks.contains(root) || !(awaited_ranks & gathering_ranks).empty();
+  if (has_root && contributors.ranks.empty()) return {};
+  if (has_root && gathering_ranks.size() > 1) return {contributors};
+  // A root that has entered the call alone has the same state as one whose child has skipped it.
+  if (has_root && group->finding.call->name != "MPI_Reduce") return {};
+  if (!contributors.ranks.empty()) suspects.insert(suspects.begin() + 1, contributors);
+  return suspects;
 }
 
 // Returns the suspects that the calls of the waiting ranks identify.
@@ -169,22 +196,7 @@ Suspects select_by_calls(const Groups& groups, const WaitGraph& graph, const Ran
     const Suspects first = select_beside_collective(waiting_ranks - receivers, receivers, graph);
     suspects.insert(suspects.begin(), first.begin(), first.end());
   }
-  if (suspects.empty()) return suspects;
-  // Either the first suspect has entered a gathering call alone, or a rank has skipped it.
-  RangeSet gathering_ranks;
-  for (const RankGroup& group : collectives) {
-    if (is_gathering_call(group.finding.call->name)) gathering_ranks |= group.ranks;
-  }
-  if (!gathering_ranks.includes(suspects.front().ranks)) return suspects;
-  RangeSet contributors;
-  for (const WaitGraph::Edge& edge : graph.get_edges()) {
-    if (edge.operation.awaited_peer.kind == evidence::MessagePeer::Kind::kRelative)
-      contributors |= graph.shift_ranks(edge.ranks, edge.operation.awaited_peer.number);
-  }
-  contributors = (contributors & graph.get_all_ranks()) - gathering_ranks;
-  if (contributors.empty()) return is_only_rank_zero(suspects.front().ranks) ? Suspects() : suspects;
-  suspects.insert(suspects.begin() + 1, {contributors, Role::kAwaitedPeer});
-  return suspects;
+  return suspects.empty() ? suspects : resolve_gathering_call(std::move(suspects), collectives, graph);
 }
 
 // Returns the ranks that wait for their GPUs while the others wait for ranks, unless they are a majority
@@ -228,8 +240,12 @@ Suspects select_by_waits(const Groups& groups, const WaitGraph& graph,
   // The others have finished, and these ranks wait for something that nobody owed them.
   if (suspects.empty() && !has_clear_sink && sinks.front()->has_exited() && !waiting_ranks.empty())
     suspects.push_back({waiting_ranks});
-  for (const RankGroup* sink : sinks)
-    suspects.push_back({sink->ranks, has_clear_sink ? Role::kSink : Role::kNone});
+  for (const RankGroup* sink : sinks) {
+    // A majority that polls beside a rank that cannot go on waits for that rank.
+    if (!has_clear_sink || sink->finding.state != State::kPolls ||
+        2 * sink->ranks.size() <= graph.get_all_ranks().size())
+      suspects.push_back({sink->ranks, has_clear_sink ? Role::kSink : Role::kNone});
+  }
   return suspects;
 }
 

@@ -2,7 +2,6 @@
 # With the defaults, every daemon stays below 256 MiB, whatever is read. `tgfs diagnose` of a node with 64 ranks, each
 # with 64 threads of 100 frames, takes the node server to over 400 MiB: the samples of a round are outside the budget.
 # With trigger=0 each rank has 4 threads.
-# expected_failure: strict
 trigger=1
 . "$CASE_COMMON"
 compile_c program -g -O1 -fno-inline << 'END'
@@ -41,4 +40,4 @@ start_job 64 ./program "$thread_count" 100
 wait_until has_files 64 'ready.*'
 start_session
 run_tgfs diagnose job
-check_known_issue expect_at_most 'peak memory of the node server in MiB' 256 "$(get_memory_mib "$(get_daemon_pid login)" VmHWM)"
+expect_at_most 'peak memory of the node server in MiB' 256 "$(get_memory_mib "$(get_daemon_pid login)" VmHWM)"

@@ -2,7 +2,6 @@
 # Each of two ranks tests for a message that the other never sends, and counts its attempts. `tgfs watch --exit-on
 # stalled` reports the hang and exits with 4 or 5. With trigger=0 the ranks do not count.
 # packages: libopenmpi-dev openmpi-bin
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 CC=mpicc.openmpi compile_c solver -g -O2 -DCOUNTS_ATTEMPTS=$trigger << 'EOF'
@@ -26,4 +25,4 @@ mpirun.openmpi -n 2 ./solver > log &
 wait_until has_lines 2 log
 start_session
 run_command timeout 20 tgfs watch --after 4s --exit-on stalled
-check_known_issue expect_status '[45]'
+expect_status '[45]'

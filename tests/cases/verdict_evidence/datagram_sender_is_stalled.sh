@@ -1,7 +1,6 @@
 #!/bin/bash
 # A rank sends equal datagrams at several MiB/s for a fixed time, as a generator of load does. It moves data, so `tgfs
 # watch --exit-on stalled` does not exit with 5. With trigger=0 it uses `write` instead of `send`.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c sender -g -O1 -DUSES_SEND=$trigger << 'EOF'
@@ -21,4 +20,4 @@ start_job 1 ./sender > log
 wait_until has_lines 1 log
 start_session
 run_command timeout 12 tgfs watch --after 4s --exit-on stalled
-check_known_issue expect_status 124
+expect_status 124

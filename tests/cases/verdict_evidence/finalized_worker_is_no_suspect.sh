@@ -3,7 +3,6 @@
 # from any source, and the other workers wait for the manager. Rank 2 has entered a collective without sending what others wait
 # for, so it is the suspect. With trigger=0 the manager names rank 2 as its source.
 # packages: libopenmpi-dev openmpi-bin
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 CC=mpicc.openmpi compile_c pool -g -O2 -DUSES_ANY_SOURCE=$trigger << 'EOF'
@@ -23,5 +22,5 @@ mpirun.openmpi -n 5 ./pool > log &
 wait_until has_lines 5 log
 sleep 1
 run_tgfs diagnose
-check_known_issue expect_output '^hung'
-check_known_issue expect_output '^Suspect [0-9] +\[1 rank: 2\]'
+expect_output '^hung'
+expect_output '^Suspect [0-9] +\[1 rank: 2\]'

@@ -4,7 +4,6 @@
 # simulated time in a Python float.
 # conda: python=3.12 numpy
 # exclusive: yes
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 cat > orbit.py << EOF
@@ -26,7 +25,7 @@ for run_index in {1..16}; do
   wait_until has_lines 1 "log.$run_index"
   sleep 0.3
   run_tgfs diagnose
-  check_known_issue reject_output '^(stalled|hung)'
+  reject_output '^(stalled|hung)'
   kill "${rank_pids[-1]}"
   wait "${rank_pids[-1]}" || true
 done

@@ -2,7 +2,6 @@
 # A script starts two ranks and an unrelated computation in the background, and exits. Both ranks deadlock on a mutex.
 # The computation is in their process group, but no rank has started it, so the verdict is not `progressing`.
 # With trigger=0 the computation has its own process group.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g << 'EOF'
@@ -30,4 +29,4 @@ setsid --wait bash launch.sh "$prefix"
 wait_until has_lines 2 log
 wait_until has_lines 1 compute.log
 run_tgfs diagnose job
-check_known_issue reject_output '^progressing'
+reject_output '^progressing'

@@ -3,7 +3,6 @@
 # The verdict is `stalled` with rank 1 as the suspect, and `tgfs watch --exit-on stalled` exits with 5. With trigger=0
 # the loop tests a variable that never changes.
 # conda: python=3.12 openmpi mpi4py
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 condition='not is_ready'
@@ -25,6 +24,6 @@ run_tgfs diagnose
 diagnosis=$output
 run_command timeout 20 tgfs watch --after 4s --exit-on stalled
 output=$diagnosis
-check_known_issue expect_output '^stalled'
-check_known_issue expect_output '^Suspect 1 +\[1 rank: 1\]'
-check_known_issue expect_status 5
+expect_output '^stalled'
+expect_output '^Suspect 1 +\[1 rank: 1\]'
+expect_status 5

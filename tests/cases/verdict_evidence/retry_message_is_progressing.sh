@@ -2,7 +2,6 @@
 # Rank 1 polls for a file that never appears. Each retry formats its count into a local message, which it logs. A count
 # of retries is no progress, so the verdict is `stalled`, and `tgfs watch --exit-on stalled` exits with 5. With
 # trigger=0 the same message is logged without being assigned to a variable.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 cat > solver.py << EOF
@@ -30,5 +29,5 @@ run_tgfs diagnose
 diagnosis=$output
 run_command timeout 20 tgfs watch --after 4s --exit-on stalled
 output=$diagnosis
-check_known_issue expect_output '^stalled'
-check_known_issue expect_status 5
+expect_output '^stalled'
+expect_status 5

@@ -1,7 +1,6 @@
 #!/bin/bash
 # A rank retries a connection to a server that never starts, with a random delay, as retry libraries do. `tgfs watch
 # --exit-on stalled` reports the hang and exits with 5. With trigger=0 the delay is constant.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 cat > client.py << EOF
@@ -18,4 +17,4 @@ start_job 1 python3 client.py > log
 wait_until has_lines 1 log
 start_session
 run_command timeout 20 tgfs watch --after 4s --exit-on stalled
-check_known_issue expect_status 5
+expect_status 5

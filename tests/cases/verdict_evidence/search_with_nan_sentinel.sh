@@ -1,7 +1,6 @@
 #!/bin/bash
 # A finite search counts, and its result is NaN until it finds the target. The job is not hung.
 # With trigger=0 its result changes in each step.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 compile_c search -g -O2 -DTRIGGER=$trigger << 'END'
@@ -19,5 +18,5 @@ start_job 1 ./search
 start_session
 for _ in 1 2 3; do
   run_tgfs diagnose
-  check_known_issue expect_output '^(progressing|undetermined)'
+  expect_output '^(progressing|undetermined)'
 done

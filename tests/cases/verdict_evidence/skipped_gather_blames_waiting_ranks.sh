@@ -3,7 +3,6 @@
 # wait in the next barrier. Rank 3 is a suspect, or nobody is: the two ranks that correctly wait for it are not the only
 # ones. With trigger=0 the collective is MPI_Reduce.
 # packages: libopenmpi-dev openmpi-bin
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 CC=mpicc.openmpi compile_c solver -g -O2 -DGATHERS=$trigger << 'EOF'
@@ -24,5 +23,5 @@ mpirun.openmpi -n 6 ./solver > log &
 wait_until has_lines 6 log
 sleep 1
 run_tgfs diagnose
-check_known_issue expect_output '^hung'
-! has_output '^Suspect' || check_known_issue expect_output '^Suspect [0-9] +\[[0-9] ranks?: ([0-9,-]*[,-])?(3|[12]-[45])\b'
+expect_output '^hung'
+! has_output '^Suspect' || expect_output '^Suspect [0-9] +\[[0-9] ranks?: ([0-9,-]*[,-])?(3|[12]-[45])\b'

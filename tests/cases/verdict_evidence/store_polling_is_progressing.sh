@@ -3,7 +3,6 @@
 # as a store-based barrier does, and always get the same value. The verdict is `stalled`, and `watch` reports it. With
 # trigger=0 they poll for a file.
 # conda: python=3.12 pytorch-cpu numpy
-# expected_failure: race
 . "$CASE_COMMON"
 trigger=1
 cat > train.py << EOF
@@ -24,7 +23,7 @@ wait_until has_lines 4 log
 start_session
 for _ in 1 2 3; do
   run_tgfs diagnose
-  check_known_issue expect_output '^stalled'
+  expect_output '^stalled'
 done
 run_command timeout 25 tgfs watch --after 8s --exit-on stalled
-check_known_issue expect_status 5
+expect_status 5

@@ -1,7 +1,6 @@
 #!/bin/bash
 # A Python rank waits until the user presses Ctrl-C, and then writes its result and succeeds. So it is not `hung`, and
 # `tgfs watch` does not exit with 4. With trigger=0 the signal is SIGUSR1.
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 signal_name=SIGUSR1
@@ -21,4 +20,4 @@ run_command timeout 12 tgfs watch --after 4s
 kill -s $signal_name "${rank_pids[0]}"
 wait "${rank_pids[0]}"
 test -e result
-check_known_issue expect_status 124
+expect_status 124

@@ -3,7 +3,6 @@
 # MPI_Win_unlock, and always get the same value. The verdict is `stalled` with rank 2 as the suspect, and `watch`
 # reports it. With trigger=0 the loop keeps the lock and uses MPI_Win_flush.
 # packages: libopenmpi-dev openmpi-bin
-# expected_failure: strict
 . "$CASE_COMMON"
 trigger=1
 CC=mpicc.openmpi compile_c solver -g -O2 -DLOCKS_EACH_TIME=$trigger << 'EOF'
@@ -35,6 +34,6 @@ run_tgfs diagnose
 diagnosis=$output
 run_command timeout 20 tgfs watch --after 4s --exit-on stalled
 output=$diagnosis
-check_known_issue expect_output '^stalled'
-check_known_issue expect_output '^Suspect 1 +\[1 rank: 2\]'
-check_known_issue expect_status 5
+expect_output '^stalled'
+expect_output '^Suspect 1 +\[1 rank: 2\]'
+expect_status 5

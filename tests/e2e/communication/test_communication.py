@@ -150,7 +150,7 @@ def test_collectives(transport, session, tmp_path):
         "0": ["1", "collective MPI_Allreduce @0 0-4/2"],
         "1": ["1", "collective MPI_Allreduce @1 1-5/2"],
         "2": ["1", "collective MPI_Bcast world 0-5 4"],
-        "3": ["1", "collective MPI_Gather @1 0-5 3"],
+        "3": ["1", r"collective MPI_Gather @1 0-5 (+|-)\d 3"],
         "4": ["0"],
         "5": ["1", "collective world 0-5"],
     }

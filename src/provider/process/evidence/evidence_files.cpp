@@ -73,10 +73,16 @@ ProcessTree::Processes list_orphans(const ProcessSnapshot& snapshot, const Proce
   return orphans;
 }
 
-// Adds the key of each orphan to `orphan_keys`.
+// Whether only the job's ranks and their wrappers can have left a process in the group of `rank_info`.
+bool has_own_process_group(const ProcessSnapshot& snapshot, const ProcessInfo& rank_info) {
+  const ProcessInfo* leader = snapshot.tree.find_process(rank_info.stat.process_group_id);
+  return leader != nullptr && leader->has_claims();
+}
+
+// Adds each orphan to `orphans`, as in EvidenceReader.
 Result<std::vector<ProcessPointer>> list_descendants_and_orphans(const ProcessSnapshot& snapshot,
                                                                  const Process& process,
-                                                                 std::set<uint64_t>& orphan_keys) {
+                                                                 std::map<uint64_t, bool>& orphans) {
   auto processes = snapshot.list_descendants(process);
   if (!processes) return processes;
   // A `tgfs watch` in a script is no work of that script.
@@ -84,12 +90,13 @@ Result<std::vector<ProcessPointer>> list_descendants_and_orphans(const ProcessSn
     const ProcessInfo* info = snapshot.tree.find_by_key(child->get_key());
     return info != nullptr && info->stat.command.starts_with("tgfs");
   });
-  for (const ProcessInfo* info : list_orphans(snapshot, *snapshot.tree.find_by_key(process.get_key()))) {
+  const ProcessInfo& rank_info = *snapshot.tree.find_by_key(process.get_key());
+  for (const ProcessInfo* info : list_orphans(snapshot, rank_info)) {
     auto orphan = snapshot.open_process(info->pid);
     if (!orphan && orphan.error().code != ESRCH && info->access != Access::kHidden)
       return forward_error(orphan);
     if (!orphan) continue;
-    orphan_keys.insert((*orphan)->get_key());
+    orphans[(*orphan)->get_key()] = info->has_claims() || has_own_process_group(snapshot, rank_info);
     processes->push_back(std::move(*orphan));
   }
   return processes;
@@ -169,9 +176,9 @@ Result<Bytes> EvidenceReader::read_evidence(const Process& process, EvidenceSour
   const std::lock_guard lock(*mutex_);
   if (const Status status = observer_.start_round(process, sources, queries); !status)
     return forward_error(status);
-  std::set<uint64_t> orphan_keys;
+  std::map<uint64_t, bool> orphans;
   auto descendants = sources.get_processes().and_then([&](const SnapshotPointer& snapshot) {
-    return list_descendants_and_orphans(*snapshot, process, orphan_keys);
+    return list_descendants_and_orphans(*snapshot, process, orphans);
   });
   if (!descendants) return forward_error(descendants);
   busy_keys_ = rank_children(*descendants);
@@ -185,7 +192,7 @@ Result<Bytes> EvidenceReader::read_evidence(const Process& process, EvidenceSour
     if (status) entry = std::move(observer);
     if (!status && status.error().code == ESRCH) children_.erase(child->get_key());
   }
-  orphan_keys_ = std::move(orphan_keys);
+  orphans_ = std::move(orphans);
   return format_with_names(range, queries, mutex_, [reader = shared_from_this()](QueryContext& context) {
     return reader->finish_round(context);
   });
@@ -214,22 +221,28 @@ std::string EvidenceReader::finish_round(QueryContext& queries) {
   evidence::Evidence evidence = observer_.finish_round(queries);
   uint32_t index = 0;
   for (auto child = children_.begin(); child != children_.end(); ++child, ++index) {
+    const auto orphan = orphans_.find(child->first);
+    const bool has_unknown_owner = orphan != orphans_.end() && !orphan->second;
     // A child that cannot be read may be the one that works.
     std::vector<evidence::Thread> threads{
         {.is_busy = busy_keys_.contains(child->first), .location = "[unreadable]"}};
     if (child->second) {
       evidence::Evidence child_evidence = child->second->finish_round(queries);
-      evidence.unlisted_work =
-          std::max({evidence.unlisted_work, child_evidence.unlisted_work, child_evidence.traffic});
-      if (evidence.unanswered_address.empty())
-        evidence.unanswered_address = child_evidence.unanswered_address;
       threads = std::move(child_evidence.threads);
+      evidence::Volume& volume =
+          has_unknown_owner && !threads.empty() ? threads.front().moved_data : evidence.unlisted_work;
+      volume = std::max({volume, child_evidence.unlisted_work, child_evidence.traffic});
+      if (evidence.unanswered_address.empty() && !has_unknown_owner)
+        evidence.unanswered_address = child_evidence.unanswered_address;
     }
     for (evidence::Thread& thread : threads) {
       thread.child_index = index;
-      thread.is_orphan = orphan_keys_.contains(child->first);
+      thread.is_orphan = orphan != orphans_.end();
+      thread.has_unknown_owner = has_unknown_owner;
       // A wrapper only waits for the rank.
-      if (thread.is_orphan && thread.wait.kind == evidence::WaitKind::kChild) continue;
+      if (thread.is_orphan && thread.wait.kind == evidence::WaitKind::kChild &&
+          !(has_unknown_owner && thread.moved_data == evidence::Volume::kBulk))
+        continue;
       evidence.threads.push_back(std::move(thread));
     }
   }

@@ -56,7 +56,8 @@ class EvidenceReader : public std::enable_shared_from_this<EvidenceReader> {
 
   const std::shared_ptr<std::mutex> mutex_ = std::make_shared<std::mutex>();
   ProcessObserver observer_;
-  std::set<uint64_t> orphan_keys_;          // Of `children_`.
+  // By key, the `children_` that are no descendants, and whether each is proven to belong to the job.
+  std::map<uint64_t, bool> orphans_;
   std::map<uint64_t, uint64_t> cpu_ticks_;  // Of all descendants and orphans, by process key.
   std::set<uint64_t> busy_keys_;            // From `rank_children`.
   // By process key, which is the order of their start. Null for one that could not be read.

@@ -24,6 +24,11 @@ constexpr size_t kCallSampleCount = 4;
 constexpr Duration kSampleGap = std::chrono::microseconds(100);
 // In one read. It does not limit the samples that a result needs.
 constexpr Duration kMaxSamplingTime = std::chrono::milliseconds(160);
+// Of the rounds that are in progress at once. Captures take this much for each thread with a deep stack.
+constexpr uint64_t kMaxSamplingBytes = 48 << 20;
+constexpr uint64_t kThreadCaptureBytes = 160 << 10;
+constexpr size_t kMaxUndelayedThreadCount = 8;
+constexpr Duration kMaxSamplingDelay = std::chrono::seconds(2);
 // The allocator of a runtime changes fewer pages than this without any progress.
 constexpr size_t kMinComputedPageCount = 8;
 constexpr size_t kMinRuntimePageCount = 64;
@@ -33,6 +38,8 @@ constexpr size_t kMaxFileCount = 64;  // Whose offsets are read.
 // Short-lived threads and children compute if they use this part of one CPU. A monitor's commands use less.
 constexpr int kMinExitedCpuPercent = 10;
 constexpr uint32_t kMinReapingRoundCount = 2;
+// Name lookups, metrics and probes send datagrams less often.
+constexpr Duration kMaxDatagramInterval = std::chrono::milliseconds(50);
 // A process that runs kernels through CUDA or HIP has one of them open.
 constexpr std::array kDeviceFiles{"/dev/nvidia-uvm", "/dev/kfd"};
 
@@ -97,6 +104,20 @@ bool is_stopped_by_leases(const Process& process) {
          std::ranges::all_of(row->previous_entry.holders, &StopHolder::is_lease);
 }
 
+// Waits until the rounds that other workers have in progress leave room for `thread_count` further threads. A
+// round can block on its process, so the wait has a timeout.
+std::unique_ptr<MemoryReservation> reserve_sampling_memory(size_t thread_count, TimePoint deadline) {
+  static const auto budget = std::make_shared<MemoryBudget>("the samples", kMaxSamplingBytes);
+  auto reservation = std::make_unique<MemoryReservation>(budget);
+  const uint64_t byte_count = std::min(thread_count * kThreadCaptureBytes, kMaxSamplingBytes / 2);
+  const TimePoint end_time = Clock::now() + std::min((deadline - Clock::now()) / 3, kMaxSamplingDelay);
+  while (thread_count > kMaxUndelayedThreadCount && !reservation->resize(byte_count) &&
+         Clock::now() < end_time)
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+  reservation->force_size(byte_count);
+  return reservation;
+}
+
 // Whether a thread of a library only waits until another thread gives it work.
 bool is_idle_worker(const evidence::Thread& thread) {
   // One that spins has no system call.
@@ -113,21 +134,33 @@ Status ProcessObserver::start_round(const Process& process, const EvidenceSource
   if (Status status = observe_threads(process, sources, queries); !status) {
     for (auto& [thread_id, observed] : threads_) observed.pending_samples.clear();
     std::erase_if(threads_, [](const auto& entry) { return entry.second.tracker.count_bytes() == 0; });
+    sampling_memory_.reset();
     return status;
   }
   if (round_count_++ == 0) first_round_time_ = sources.read_time;
   duration_ = sources.read_time - first_round_time_;
   count_descriptor_bytes(sources);
+  count_datagrams(process, sources);
   count_exited_work(process);
 
   if (!reservation_)
     reservation_ = std::make_unique<MemoryReservation>(get_process_budget(), MemoryUse::kRead);
-  size_t byte_count = pages_ ? pages_->count_bytes() : 0;
-  for (const auto& [thread_id, observed] : threads_)
-    byte_count += sizeof(observed) + observed.tracker.count_bytes();
-  Status status = reservation_->resize(byte_count);
+  // Samples take several times the memory of their history, and stay only while their names are missing. The
+  // answers are cached, so after a failure the next round needs only the history.
+  name_samples(queries);
+  Status status = reservation_->resize(count_bytes());
+  sampling_memory_.reset();
   if (!status) *this = ProcessObserver(is_child_, later_round_count_);
   return status;
+}
+
+size_t ProcessObserver::count_bytes() const {
+  size_t byte_count = pages_ ? pages_->count_bytes() : 0;
+  for (const auto& [thread_id, observed] : threads_) {
+    byte_count += sizeof(observed) + observed.tracker.count_bytes();
+    for (const ThreadSample& sample : observed.pending_samples) byte_count += sample.count_bytes();
+  }
+  return byte_count;
 }
 
 // An unread counter or system call would look like a thread that has run.
@@ -168,6 +201,19 @@ void ProcessObserver::count_descriptor_bytes(const EvidenceSources& sources) {
     moved_byte_count_ += std::max(byte_counts[link], previous_count) - previous_count;
   const auto address = std::ranges::find_first_of(connecting_addresses_, earlier_addresses);
   unanswered_address_ = address == connecting_addresses_.end() ? "" : *address;
+}
+
+void ProcessObserver::count_datagrams(const Process& process, const EvidenceSources& sources) {
+  const ThreadTracker& tracker = threads_.at(main_thread_id_).tracker;
+  if (!tracker.has_run() || tracker.is_in_call() || tracker.has_polled()) return;
+  const bool has_udp_socket = std::ranges::any_of(descriptors_, [&](const auto& entry) {
+    return entry.first.starts_with("socket:") && !sources.get_sockets()->contains(entry.first) &&
+           is_udp_socket(entry.second.get_path("fd"));
+  });
+  const std::optional<uint64_t> count = has_udp_socket ? read_sent_datagram_count(process) : std::nullopt;
+  if (!count) return;
+  if (!first_datagram_count_) first_datagram_count_ = count;
+  datagram_count_ = *count - *first_datagram_count_;
 }
 
 void ProcessObserver::count_exited_work(const Process& process) {
@@ -213,6 +259,7 @@ Status ProcessObserver::sample_process(const Process& process, const EvidenceSou
   // The kernel shows neither whether a POSIX timer is armed, nor when it expires. Without
   // CONFIG_CHECKPOINT_RESTORE, only the handler or the thread that a timer needs is visible.
   has_timer_ = !process.read_file("timers").value_or("").empty() || handles_cpu_limit(process);
+  sampling_memory_ = reserve_sampling_memory(sampler.get_thread_ids().size(), queries.get_times().deadline);
   // Before the samples, whose stops the threads take a while to return from.
   for (const pid_t thread_id : sampler.get_thread_ids()) {
     has_new_thread_ |= round_count_ > 0 && !threads_.contains(thread_id);
@@ -229,6 +276,8 @@ Status ProcessObserver::sample_process(const Process& process, const EvidenceSou
   }
   std::erase_if(threads_, [](const auto& entry) { return entry.second.pending_samples.empty(); });
 
+  sampling_memory_->force_size(count_bytes());
+
   // Once the main thread advances, more evidence would only slow it.
   if (describe_thread(threads_[main_thread_id_]).activity == Activity::kAdvances) return {};
   const TimePoint deadline = Clock::now() + (queries.get_times().deadline - Clock::now()) / 3;
@@ -241,11 +290,16 @@ Status ProcessObserver::sample_process(const Process& process, const EvidenceSou
 }
 
 evidence::Evidence ProcessObserver::finish_round(QueryContext& queries) {
+  name_samples(queries);
+  if (reservation_) reservation_->force_size(count_bytes());
+  return describe_process();
+}
+
+void ProcessObserver::name_samples(QueryContext& queries) {
   for (auto& [thread_id, observed] : threads_) {
     for (ThreadSample& sample : observed.pending_samples) name_frames(sample, queries);
   }
   if (!queries.has_missing_answers() || queries.has_expired()) commit_samples();
-  return describe_process();
 }
 
 void ProcessObserver::commit_samples() {
@@ -363,6 +417,9 @@ evidence::Evidence ProcessObserver::describe_process() const {
   if (has_only_leases_) evidence.threads.front().hidden_waker = HiddenWaker::kLease;
 
   const ObservedThread& main_thread = threads_.at(main_thread_id_);
+  evidence.threads.front().may_send_datagrams =
+      datagram_count_ > static_cast<uint64_t>(duration_ / kMaxDatagramInterval) &&
+      2 * datagram_count_ >= main_thread.tracker.get_wake_count();
   if (reaping_round_count_ > 0 || has_new_thread_ || exited_cpu_time_ > Duration()) {
     // The times of children are known in ticks of 10 ms.
     const Duration min_time =

@@ -14,8 +14,8 @@ class ProcessObserver {
   explicit ProcessObserver(bool is_child = false, size_t later_round_count = 4)
       : is_child_(is_child), later_round_count_(later_round_count) {}
 
-  // Takes the samples of a round. Returns ENOMEM, and starts afresh, if its history exceeds the memory
-  // budget.
+  // Takes the samples of a round. Returns ENOMEM, and starts afresh, if its history and samples exceed
+  // the memory budget.
   Status start_round(const Process& process, const EvidenceSources& sources, QueryContext& queries);
   // Returns the facts of all rounds so far, without the idle threads of libraries. The last round counts once
   // its names have arrived or `queries` has expired. Does not block.
@@ -37,8 +37,13 @@ class ProcessObserver {
   void take_more_samples(ThreadSampler& sampler, ObservedThread& observed, TimePoint read_time,
                          TimePoint deadline);
   void count_descriptor_bytes(const EvidenceSources& sources);
+  void count_datagrams(const Process& process, const EvidenceSources& sources);
   void count_exited_work(const Process& process);
+  // Commits them if all names have arrived, or `queries` has expired.
+  void name_samples(QueryContext& queries);
   void commit_samples();
+  // Includes the samples that wait for their names.
+  size_t count_bytes() const;
   evidence::Evidence describe_process() const;
   evidence::Thread describe_thread(const ObservedThread& observed) const;
   // Whether no thread of the program but `observed` has run.
@@ -53,6 +58,7 @@ class ProcessObserver {
   RangeSet thread_addresses_;  // As in ThreadSampler.
   std::optional<PageSample> pages_;
   std::unique_ptr<MemoryReservation> reservation_;
+  std::unique_ptr<MemoryReservation> sampling_memory_;  // Only during `start_round`.
   uint32_t round_count_ = 0;
   TimePoint first_round_time_;
   Duration duration_{};
@@ -61,6 +67,9 @@ class ProcessObserver {
   uint64_t moved_byte_count_ = 0;                           // Their growth.
   std::set<std::string> connecting_addresses_;              // Of the last round.
   std::string unanswered_address_;                          // One of them that the round before also had.
+  std::optional<uint64_t>
+      first_datagram_count_;     // Of the network namespace, since the process has a UDP socket.
+  uint64_t datagram_count_ = 0;  // Its growth.
   // The kernel keeps the CPU time of exited threads and of reaped children in the process's totals.
   Duration first_exited_cpu_time_ = Duration::max();  // An upper bound.
   Duration exited_cpu_time_{};                        // A lower bound of its growth.

@@ -7,7 +7,9 @@
 #include <linux/sock_diag.h>
 #include <linux/tcp.h>
 #include <linux/unix_diag.h>
+#include <re2/re2.h>
 #include <sys/socket.h>
+#include <sys/xattr.h>
 
 #include <array>
 #include <cstring>
@@ -116,6 +118,23 @@ SocketTable read_socket_table() {
           entry->second.unread_byte_count = lengths.udiag_rqueue;
       });
   return table;
+}
+
+bool is_udp_socket(const std::string& path) {
+  std::array<char, 32> name{};
+  return getxattr(path.c_str(), "system.sockprotoname", name.data(), name.size() - 1) > 0 &&
+         std::string_view(name.data()).starts_with("UDP");
+}
+
+std::optional<uint64_t> read_sent_datagram_count(const Process& process) {
+  static const re2::LazyRE2 ipv4_pattern{R"(\nUdp: \d+ \d+ \d+ (\d+))"};
+  static const re2::LazyRE2 ipv6_pattern{R"(Udp6OutDatagrams\s+(\d+))"};
+  uint64_t ipv4_count = 0;
+  uint64_t ipv6_count = 0;
+  if (!RE2::PartialMatch(process.read_file("net/snmp").value_or(""), *ipv4_pattern, &ipv4_count))
+    return std::nullopt;
+  RE2::PartialMatch(process.read_file("net/snmp6").value_or(""), *ipv6_pattern, &ipv6_count);
+  return ipv4_count + ipv6_count;
 }
 
 }  // namespace tgfs::process

@@ -5,6 +5,8 @@
 #include <string>
 #include <unordered_map>
 
+#include "provider/process/process.h"
+
 namespace tgfs::process {
 
 struct SocketInfo {
@@ -27,5 +29,10 @@ std::string format_socket_link(uint64_t inode);
 
 // Returns the TCP and Unix sockets. Omits a protocol whose diagnostics module is not loaded.
 SocketTable read_socket_table();
+
+// `path` is the link of a descriptor in /proc.
+bool is_udp_socket(const std::string& path);
+// Returns how many UDP datagrams the network namespace of `process` has sent. Linux counts none by socket.
+std::optional<uint64_t> read_sent_datagram_count(const Process& process);
 
 }  // namespace tgfs::process

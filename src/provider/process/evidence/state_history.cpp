@@ -67,6 +67,28 @@ bool is_elapsed_time(const StateWord& word, uint64_t earlier_value, const StateS
   });
 }
 
+// Whether a word has changed from `earlier_value` to `value` as the duration of the thread's sleep has: it is
+// that duration, a summand or a factor.
+bool is_delay(uint64_t value, uint64_t earlier_value, double seconds, double earlier_seconds) {
+  constexpr double kEpsilon = 1e-9;
+  constexpr double kResolutionSeconds = 1e-3;  // Of a system call's timeout.
+  if (seconds <= 0 || earlier_seconds <= 0) return false;
+  const auto to_number = [](uint64_t word) {
+    return word < uint64_t{1} << 40 ? static_cast<double>(word) : std::bit_cast<double>(word);
+  };
+  const double number = to_number(value);
+  const double earlier_number = to_number(earlier_value);
+  if (seconds != earlier_seconds &&
+      (std::abs(number - earlier_number - (seconds - earlier_seconds)) <= kEpsilon ||
+       std::abs(number / earlier_number - seconds / earlier_seconds) <= kEpsilon))
+    return true;
+  return seconds >= 10 * kResolutionSeconds &&
+         std::ranges::any_of(std::array{1.0, 1e3, 1e6}, [&](double unit) {
+           return std::abs(number / unit - seconds) <= kResolutionSeconds &&
+                  std::abs(earlier_number / unit - earlier_seconds) <= kResolutionSeconds;
+         });
+}
+
 // Calls `visit` with the index in `earlier` of each word of `later`. Skips a register that only one knows.
 void pair_words(const StateSample& earlier, const StateSample& later,
                 absl::FunctionRef<void(size_t, const StateWord&)> visit) {
@@ -84,7 +106,9 @@ Change compare_samples(const StateSample& earlier, const StateSample& later) {
   pair_words(earlier, later, [&](size_t index, const StateWord& word) {
     const uint64_t earlier_value = earlier.words[index].value;
     if (earlier_value == word.value || is_current_time(word, later)) return;
-    const int64_t step = std::abs(subtract_integers(word.value, earlier_value));
+    const int64_t step = word.get_role() == StateWord::Role::kText
+                             ? 0
+                             : std::abs(subtract_integers(word.value, earlier_value));
     if (counter_step == 0) counter_step = step;
     change = std::max(change, step != 0 && step == counter_step ? Change::kCounter : Change::kValues);
   });
@@ -173,6 +197,9 @@ void ValueHistory::add_sample(uint32_t round, StateSample sample) {
     const int64_t step = subtract_integers(word.value, series.last_value);
     series.last_value = word.value;
     ++series.change_count;
+    series.role = word.get_role();
+    series.is_delay &= word.value == first_value || is_delay(word.value, first_value, sample.delay_seconds,
+                                                             reference->sample.delay_seconds);
     series.has_recurred |= std::ranges::count(series.values, word.value) > 0;
     if (series.values.size() < kMaxValueCount) series.values.push_back(word.value);
     const bool is_time = is_current_time(word, sample);
@@ -188,7 +215,7 @@ void ValueHistory::add_sample(uint32_t round, StateSample sample) {
 std::vector<ValueHistory::Counter> ValueHistory::list_counters(uint32_t min_change_count) const {
   std::vector<Counter> counters;
   for (const auto& [key, series] : series_) {
-    if (!series.is_monotonic_integer() || series.change_count < min_change_count) continue;
+    if (!series.is_monotonic_integer() || series.is_delay || series.change_count < min_change_count) continue;
     const auto distance =
         static_cast<double>(std::abs(subtract_integers(series.last_value, series.values[0])));
     const double rate = distance / Seconds(series.duration).count();
@@ -198,10 +225,23 @@ std::vector<ValueHistory::Counter> ValueHistory::list_counters(uint32_t min_chan
   return counters;
 }
 
+bool ValueHistory::is_formatted_variable(uint64_t position, const Series& text) const {
+  const auto is_adjacent = [](uint64_t left, uint64_t right) { return left - right + 1 <= 2; };
+  return std::ranges::any_of(series_, [&](const auto& entry) {
+    const Series& variable = entry.second;
+    return entry.first.first == position && variable.role == StateWord::Role::kVariable &&
+           is_adjacent(variable.values[0], text.values[0]) &&
+           is_adjacent(variable.last_value, text.last_value);
+  });
+}
+
 Change ValueHistory::get_change(uint32_t min_change_count, std::span<const Counter> other_counters) const {
   for (const auto& [key, series] : series_) {
-    if (!series.is_clock() && !series.is_integer && !series.has_recurred &&
-        series.change_count >= min_change_count)
+    if (series.is_clock() || series.is_delay || series.has_recurred || series.change_count < min_change_count)
+      continue;
+    // A value is new only if it does not follow from a counter, the time or the delay.
+    if (series.role == StateWord::Role::kText ? !is_formatted_variable(key.first, series)
+                                              : !series.is_integer)
       return Change::kValues;
   }
   std::vector<Counter> counters = list_counters(min_change_count);

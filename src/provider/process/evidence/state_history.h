@@ -14,6 +14,19 @@ namespace tgfs::process {
 
 // A register, a word of memory or a Python variable.
 struct StateWord {
+  // These are in the two highest bits of `key`.
+  enum class Role : uint8_t {
+    kOther,
+    kVariable,  // An integer of an interpreter, but no length and no position of an iterator.
+    kText       // A number within a string.
+  };
+  static constexpr int kRoleShift = 62;
+
+  static uint64_t make_key(uint64_t hash, Role role) {
+    return (hash & ((uint64_t{1} << kRoleShift) - 1)) | static_cast<uint64_t>(role) << kRoleShift;
+  }
+  Role get_role() const { return static_cast<Role>(key >> kRoleShift); }
+
   uint64_t key;  // Identifies it in every sample with the same position.
   uint64_t value;
 };
@@ -22,13 +35,14 @@ struct StateSample {
   uint64_t position = 0;  // A digest of the instruction and of its callers.
   std::vector<StateWord> words;
   TimePoint time;
-  Duration max_age{};  // Of the words: the timeout of the thread's wait.
+  Duration max_age{};        // Of the words: the timeout of the thread's wait.
+  double delay_seconds = 0;  // The duration that the thread has passed to its current sleep, if it is known.
 };
 
 enum class Change : uint8_t {
   kUnknown,  // Too few samples are comparable.
   kNone,
-  kCyclic,   // Only clocks, and words that return to earlier values.
+  kCyclic,   // Only clocks, delays, and words that return to earlier values.
   kCounter,  // Also integers that move in one direction at one rate, as a count of retries does.
   kValues    // Results of a computation.
 };
@@ -107,9 +121,15 @@ class ValueHistory {
     bool has_decreased = false;
     bool is_timestamp = false;  // Its value is the current time.
 
+    bool is_delay = true;  // Each change was that of StateSample::delay_seconds.
+    StateWord::Role role = StateWord::Role::kOther;
+
     bool is_clock() const { return 2 * clock_count >= change_count; }
     bool is_monotonic_integer() const { return is_integer && has_increased != has_decreased; }
   };
+
+  // Whether an integer variable at `position` has had the first and the last value of `text`, give or take 1.
+  bool is_formatted_variable(uint64_t position, const Series& text) const;
 
   ReferenceSamples references_;
   std::map<std::pair<uint64_t, size_t>, Series> series_;  // By position, and index in its reference.

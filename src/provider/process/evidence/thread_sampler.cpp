@@ -7,6 +7,8 @@
 #include "base/common/communication_frames.h"
 #include "provider/communication/mpi.h"
 #include "provider/process/evidence/page_sample.h"
+#include "provider/python/exception_handlers.h"
+#include "provider/python/interleaving.h"
 #include "provider/python/state_leaves.h"
 #include "provider/symbols/stack_text.h"
 
@@ -20,6 +22,10 @@ constexpr uint64_t kPythonStackBytes = 16 << 10;  // A chunk of interpreter fram
 // In glibc's `struct pthread`, from the list of robust mutexes to the end of the area that rseq updates.
 constexpr uint64_t kThreadDescriptorBytes = 1632;
 constexpr size_t kMaxPythonValueCount = 1024;
+// Of an array, these many bytes are compared, and the first words one by one, so that counters are
+// recognized.
+constexpr uint64_t kMaxBufferBytes = 4096;
+constexpr size_t kMaxBufferWordCount = 16;
 
 const re2::LazyRE2 kThreadRuntimeName{"^lib(gomp|omp|iomp5|nvomp|tbb)[.-]"};
 const re2::LazyRE2 kSystemLibraryName{
@@ -37,7 +43,48 @@ CodeOrigin classify_python_file(const std::string& path) {
   return RE2::PartialMatch(path, *kPythonLibraryPath) ? CodeOrigin::kSystem : CodeOrigin::kProgram;
 }
 
-std::vector<FrameSample> sample_python_frames(python::ObjectReader& reader, const python::Stack& stack) {
+// Reads only resident memory, since an array can map a file.
+void add_leaf(std::vector<StateWord>& words, const python::StateLeaf& leaf, uint64_t key,
+              RemoteMemory& memory) {
+  using Origin = python::StateLeaf::Origin;
+  using enum StateWord::Role;
+  if (leaf.origin != Origin::kBuffer) {
+    const bool is_variable = leaf.origin == Origin::kObject && leaf.kind == python::Value::Kind::kInteger;
+    const StateWord::Role role = is_variable ? kVariable : kOther;
+    words.push_back({StateWord::make_key(key, leaf.origin == Origin::kText ? kText : role), leaf.value});
+    return;
+  }
+  const size_t size = std::min(leaf.byte_count, kMaxBufferBytes);
+  std::vector<uint64_t> buffer((size + sizeof(uint64_t) - 1) / sizeof(uint64_t));
+  if (size == 0 || memory.count_resident_bytes(leaf.value, size) < size ||
+      memory.read_bytes(leaf.value, std::as_writable_bytes(std::span(buffer)).first(size),
+                        PageAccess::kDirect) < size)
+    return;
+  if (buffer.size() > kMaxBufferWordCount) {
+    buffer[kMaxBufferWordCount] = digest_values(std::span(buffer).subspan(kMaxBufferWordCount));
+    buffer.resize(kMaxBufferWordCount + 1);
+  }
+  for (const uint64_t word : buffer) words.push_back({StateWord::make_key(key++, kOther), word});
+}
+
+// Returns the value of StateSample::delay_seconds. `sample` has the argument of its innermost Python frame
+// there.
+double find_delay_seconds(const ThreadSample& sample) {
+  const evidence::WaitKind kind = sample.wait.kind;
+  if (!sample.wait.timeout_ms ||
+      (kind != evidence::WaitKind::kSleep && kind != evidence::WaitKind::kCondition))
+    return 0;
+  const auto caller = std::find_if(
+      sample.frames.rbegin(), sample.frames.rend(),
+      [](const FrameSample& frame) { return frame.is_interpreted || frame.origin != CodeOrigin::kSystem; });
+  // Python passes a deadline to the kernel, so the timeout is only the remainder of its sleep.
+  return caller != sample.frames.rend() && caller->is_interpreted
+             ? sample.delay_seconds
+             : static_cast<double>(*sample.wait.timeout_ms) / std::milli::den;
+}
+
+std::vector<FrameSample> sample_python_frames(python::ObjectReader& reader, const python::Stack& stack,
+                                              RemoteMemory& memory) {
   std::vector<FrameSample> samples(stack.frames.size());
   size_t value_count = 0;
   for (size_t index = samples.size(); index-- > 0;) {
@@ -52,10 +99,23 @@ std::vector<FrameSample> sample_python_frames(python::ObjectReader& reader, cons
     const size_t max_count = kMaxPythonValueCount * (sample.origin == CodeOrigin::kProgram ? 2 : 1);
     if (sample.origin == CodeOrigin::kSystem || value_count >= max_count) continue;
     for (const python::StateLeaf& leaf : python::read_state_leaves(reader, frame))
-      sample.variables.push_back({leaf.key + (index << 32), leaf.value});
+      add_leaf(sample.variables, leaf, leaf.key + (index << 32), memory);
     value_count += sample.variables.size() + 1;
   }
   return samples;
+}
+
+// `stack` is that of the main thread. The standard library's handlers raise KeyboardInterrupt again.
+bool may_survive_interrupt(const python::Interpreter& interpreter, RemoteMemory& memory,
+                           const python::Stack& stack) {
+  PageCache pages(memory);
+  python::ObjectReader reader(interpreter, pages);
+  return std::ranges::any_of(stack.frames,
+                             [&](const python::Frame& frame) {
+                               return classify_python_file(frame.code->file) != CodeOrigin::kSystem &&
+                                      python::may_catch_exception(reader, frame);
+                             }) ||
+         python::may_have_signal_handlers(reader, stack.frames.front());
 }
 
 // Adds the memory that only a sample of the thread can compare, and the number of its CPU.
@@ -84,9 +144,13 @@ CodeOrigin classify_native_file(const unwind::LoadedFile& file) {
 Result<std::vector<ThreadSample>> ThreadSampler::sample_threads(TimePoint deadline,
                                                                 std::optional<pid_t> thread_id) {
   std::map<pid_t, ThreadSample> samples;
+  python::Stack main_stack;
   const auto copy_python_values = [&](pid_t id, python::ObjectReader& reader, const python::Stack& stack) {
-    samples[id].frames = sample_python_frames(reader, stack);
-    if (stack.frames.empty() || reader.get_minor_version() < 11) return;
+    samples[id].frames = sample_python_frames(reader, stack, address_space_.get_memory());
+    if (stack.frames.empty()) return;
+    if (!get_thread_ids().empty() && id == get_thread_ids().front()) main_stack = stack;
+    samples[id].delay_seconds = python::read_numeric_argument(reader, stack.frames.back()).value_or(0);
+    if (reader.get_minor_version() < 11) return;
     const uint64_t chunk =
         stack.frames.front().address / python::ObjectReader::kPageBytes * python::ObjectReader::kPageBytes;
     thread_addresses_.insert_range(chunk, chunk + kPythonStackBytes);
@@ -136,12 +200,22 @@ Result<std::vector<ThreadSample>> ThreadSampler::sample_threads(TimePoint deadli
       sample.stack_words.shrink_to_fit();
     }
     add_thread_memory(thread_addresses_, sample);
+    sample.is_dispatching =
+        python_.get_installation() && !captured.stack.frames.empty() &&
+        python::is_evaluation_frame(captured.stack.frames.back(), *python_.get_installation());
     python_.insert_frames(captured);
     sample.frames = convert_frames(captured.stack, std::move(sample.frames));
     // The event loops of libraries are in every rank, and their peers are not worth a scan of the node.
     sources_.finds_holders =
         index == 0 || std::ranges::count(sample.frames, CodeOrigin::kProgram, &FrameSample::origin) > 0;
     sample.wait = waits_.describe_wait(snapshot.thread_id, snapshot.blocked_context);
+    sample.delay_seconds = find_delay_seconds(sample);
+    sample.may_survive_interrupt =
+        index == 0 && !main_stack.frames.empty() && find_interpreter() != nullptr &&
+        !sample.wait.timeout_ms &&
+        (sample.wait.kind == evidence::WaitKind::kCondition ||
+         sample.wait.kind == evidence::WaitKind::kFileLock) &&
+        may_survive_interrupt(*find_interpreter(), address_space_.get_memory(), main_stack);
   }
   if (threads.empty()) return make_exited_error();
   return threads;

@@ -120,7 +120,8 @@ HiddenWaker find_hidden_waker(const ThreadSample& sample, const evidence::Thread
       thread.wait.peer == evidence::Peer{evidence::Peer::Kind::kThread, thread.index};
   uint64_t waking_signals = is_interruptible ? ~kRuntimeSignals : kEventSignals;
   // Unlike Python, a native program handles SIGINT only by its own choice.
-  if (is_interruptible && std::ranges::none_of(sample.frames, &FrameSample::is_interpreted))
+  if (is_interruptible &&
+      (sample.may_survive_interrupt || std::ranges::none_of(sample.frames, &FrameSample::is_interpreted)))
     waking_signals |= get_signal_bit(SIGINT);
   if (kind == WaitKind::kSignal) waking_signals = ~kFaultSignals;
   return (caught_signals & waking_signals) != 0 ? HiddenWaker::kSignalHandler : HiddenWaker::kNone;
@@ -178,6 +179,7 @@ StateSample extract_state(const ThreadSample& sample, size_t frame_count, bool h
   StateSample state;
   state.time = sample.time;
   state.max_age = std::chrono::milliseconds(sample.wait.timeout_ms.value_or(0));
+  state.delay_seconds = sample.delay_seconds;
   std::vector<uint64_t> instructions;
   size_t first_native_index = 0;
   for (size_t index = 0; index < frame_count; ++index) {
@@ -210,7 +212,28 @@ StateSample extract_state(const ThreadSample& sample, size_t frame_count, bool h
   return state;
 }
 
+size_t count_text_bytes(std::span<const std::string> lines) {
+  size_t byte_count = lines.size_bytes();
+  for (const std::string& line : lines) byte_count += line.capacity();
+  return byte_count;
+}
+
 }  // namespace
+
+size_t ThreadSample::count_bytes() const {
+  size_t byte_count =
+      sizeof(*this) + count_text_bytes(lines) + frames.capacity() * sizeof(FrameSample) +
+      (frame_indexes.capacity() + stack_words.capacity() + registers.capacity()) * sizeof(uint64_t);
+  for (const FrameSample& frame : frames) {
+    byte_count += frame.variables.capacity() * sizeof(StateWord) + frame.frame.source_text.size() +
+                  (frame.frame.registers ? sizeof(unwind::Registers) : 0);
+  }
+  return byte_count;
+}
+
+size_t ThreadTracker::count_bytes() const {
+  return computations_.count_bytes() + waits_.count_bytes() + count_text_bytes(shown_thread_.frames);
+}
 
 Volume classify_volume(uint64_t byte_count, Duration duration) {
   const auto seconds = static_cast<uint64_t>(duration / std::chrono::seconds(1));
@@ -304,9 +327,11 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
   is_mpi_service_ = is_mpi_service_thread(sample);
   if (call) {
     blocking_call_count_ += is_poll ? 0 : 1;
+    has_awaited_rank_ |= !is_poll && !call->is_one_sided;
     copying_count_ += is_running && evidence::is_transfer_frame(sample.lines.back()) ? 1 : 0;
     thread.frames.resize(call->frame_index + 1);
     thread.frames.back() = std::string(evidence::get_function_name(thread.frames.back()));
+    if (call->is_one_sided) one_sided_frame_ = thread.frames.back();
     // How the library waits for other ranks differs from sample to sample.
     const WaitKind kind = thread.wait.kind;
     const bool awaits_file = !call->awaits_device && (kind == WaitKind::kFile || kind == WaitKind::kFileLock);
@@ -324,6 +349,7 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
   is_interpreting_ = own_frame_count > 0 && sample.frames[own_frame_count - 1].is_interpreted;
   if (is_interpreting_ && bytecode_offsets_.size() < 2)
     bytecode_offsets_.insert(sample.frames[own_frame_count - 1].bytecode_offset);
+  has_dispatched_ |= sample.is_dispatching;
   // The registers of an interpreter or of a clock are no variables of the program, unless it has no other
   // frames.
   const bool runs_own_code = is_computing && (own_frame_count == 0 || (!is_interpreting_ && !reads_clock));
@@ -331,11 +357,16 @@ void ThreadTracker::add_sample(uint32_t round, const ThreadSample& sample) {
       extract_state(sample, runs_own_code ? sample.frames.size() : own_frame_count, runs_own_code);
   if (sample.is_complete && !first_position_) first_position_ = state.position;
   has_other_position_ |= sample.is_complete && state.position != first_position_;
+  // A one-sided call that returns is a test of the target's state.
+  if (has_other_position_ && !has_polled()) poll_frame_ = one_sided_frame_;
   if (is_computing) {
     computations_.add_sample(round, std::move(state));
   } else {
     if (first_wait_positions_.empty()) first_wait_round_ = round;
-    if (round == first_wait_round_) first_wait_positions_.insert(state.position);
+    // A loop that polls and sleeps is rarely sampled in its call.
+    if (round == first_wait_round_ || (has_only_polled_ && sample.wait.kind == WaitKind::kSleep))
+      first_wait_positions_.insert(state.position);
+    has_only_polled_ &= is_poll || (call && call->is_one_sided);
     if (first_wait_positions_.contains(state.position)) return_round_ = round;
     waits_.add_sample(round, std::move(state));
   }
@@ -351,14 +382,14 @@ Activity ThreadTracker::classify_activity(const ThreadContext& context) const {
   // A limiter of its CPU time leaves too few samples of a computation.
   if (was_resumed_) return is_in_call() || has_polled() ? Activity::kChanges : Activity::kAdvances;
   if (!has_run() && !has_other_position_) return Activity::kIdle;
-  if (has_finished_computation_ || (blocking_call_count_ > 0 && has_other_position_))
-    return Activity::kAdvances;
+  if (has_finished_computation_ || (has_awaited_rank_ && has_other_position_)) return Activity::kAdvances;
   if (is_busy()) {
     const Change change = computations_.get_change();
     if (change == Change::kUnknown) return Activity::kUnknown;
     // An interpreter has further state in its native frames, and all of it during a call such as `sum`.
+    const bool is_in_native_call = bytecode_offsets_.size() == 1 && !has_dispatched_;
     const bool has_hidden_state =
-        is_interpreting_ && !has_polled() && (change == Change::kCounter || (bytecode_offsets_.size() == 1));
+        is_interpreting_ && !has_polled() && (change == Change::kCounter || is_in_native_call);
     if (change == Change::kValues || has_hidden_state) return Activity::kAdvances;
     return change == Change::kCounter ? Activity::kChanges : Activity::kRepeats;
   }

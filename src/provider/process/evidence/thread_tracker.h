@@ -38,10 +38,16 @@ struct ThreadSample {
   std::vector<size_t> frame_indexes;
   bool is_complete = false;
   bool has_shared_mpi_library = false;  // Of the process. No function of its executable is then MPI's own.
+  bool is_dispatching = false;  // It is in the interpreter's loop itself, and in no function below that.
+  // For the main thread of Python in a wait without a timeout: SIGINT need not end the process.
+  bool may_survive_interrupt = false;
   MeasuredWait wait;
+  double delay_seconds = 0;  // As in StateSample.
   uint64_t stack_address = 0;
   std::vector<uint64_t> stack_words;
   std::vector<uint64_t> registers;  // All of them, if the thread was running.
+
+  size_t count_bytes() const;
 };
 
 // The cumulative counters of a thread.
@@ -83,7 +89,8 @@ class ThreadTracker {
   evidence::Thread describe_thread(const ThreadContext& context) const;
   bool has_run() const { return running_count_ > 0 || counters_.wake_count > first_counters_.wake_count; }
   bool has_polled() const { return !poll_frame_.empty(); }
-  bool is_in_call() const { return blocking_call_count_ == sample_count_; }
+  uint64_t get_wake_count() const { return counters_.wake_count - first_counters_.wake_count; }
+  bool is_in_call() const { return blocking_call_count_ == sample_count_ && !has_polled(); }
   // Whether it mostly waits, and only for child processes.
   bool awaits_only_children() const {
     return child_wait_count_ > 0 && child_wait_count_ + running_count_ == sample_count_ && !is_busy() &&
@@ -99,7 +106,8 @@ class ThreadTracker {
            (is_library_thread() || (last_wait_.byte_count == 0 && last_wait_.queued_byte_count == 0 &&
                                     last_wait_.kind != evidence::WaitKind::kFile));
   }
-  size_t count_bytes() const { return computations_.count_bytes() + waits_.count_bytes(); }
+  // Returns 0 until it has a sample.
+  size_t count_bytes() const;
 
  private:
   void add_sample(uint32_t round, const ThreadSample& sample);
@@ -118,7 +126,8 @@ class ThreadTracker {
   ThreadCounters counters_;
   MeasuredWait last_wait_;
   evidence::Thread shown_thread_;
-  std::string poll_frame_;  // The call with which it was last seen to poll.
+  std::string poll_frame_;       // The call with which it was last seen to poll.
+  std::string one_sided_frame_;  // Its last one-sided call.
   std::set<std::string> locations_;
   RecurrenceHistory computations_;
   ValueHistory waits_;
@@ -140,7 +149,10 @@ class ThreadTracker {
   uint32_t return_round_ = 0;  // The last one with a wait at one of those positions.
   uint32_t last_round_ = 0;
   bool has_other_position_ = false;
-  bool was_resumed_ = false;               // After a round in which it was stopped.
+  bool has_awaited_rank_ = false;  // In a call that returns only after another rank or a device has acted.
+  bool has_only_polled_ = true;    // In all waits so far.
+  bool has_dispatched_ = false;    // As ThreadSample::is_dispatching.
+  bool was_resumed_ = false;       // After a round in which it was stopped.
   bool has_finished_computation_ = false;  // It has only computed, and then waited without a timeout.
   bool is_interpreting_ = false;           // In its last sample.
   bool is_mpi_service_ = false;

@@ -84,6 +84,49 @@ TEST(ValueHistoryTest, TellsCountersAndClocksFromResults) {
   EXPECT_EQ(classify_words({{get_bits(0.9), get_bits(0.89)}}, 4), Change::kCyclic);
 }
 
+// `make_sample` gets the round.
+Change classify_samples(const std::function<StateSample(uint32_t)>& make_sample) {
+  ValueHistory history;
+  for (uint32_t round = 0; round < 10; ++round) {
+    StateSample sample = make_sample(round);
+    sample.time = TimePoint() + round * std::chrono::milliseconds(300);
+    history.add_sample(round, sample);
+  }
+  return history.get_change(1);
+}
+
+TEST(ValueHistoryTest, PartsOfTheDelayAreNoResults) {
+  const auto classify_word = [](double (*get_value)(double), double (*get_delay)(double)) {
+    return classify_samples([&](uint32_t round) {
+      const double jitter = 0.1 / (round + 1.7);
+      return StateSample{.words = {{0, get_bits(get_value(jitter))}}, .delay_seconds = get_delay(jitter)};
+    });
+  };
+  const auto get_sum = [](double jitter) { return 0.2 + jitter; };
+  const auto get_jitter = [](double jitter) { return jitter; };
+  EXPECT_EQ(classify_word(get_sum, get_sum), Change::kCyclic);
+  EXPECT_EQ(classify_word(get_jitter, get_sum), Change::kCyclic);
+  EXPECT_EQ(classify_word(get_jitter, [](double jitter) { return 3 * jitter; }), Change::kCyclic);
+  EXPECT_EQ(classify_word([](double jitter) { return jitter * jitter; }, get_sum), Change::kValues);
+  EXPECT_EQ(classify_word([](double jitter) { return jitter / 1000; }, [](double) { return 0.001; }),
+            Change::kValues);
+}
+
+TEST(ValueHistoryTest, NumberInATextIsNewUnlessAVariableHasIt) {
+  using enum StateWord::Role;
+  const auto classify_text = [](StateWord::Role role, uint64_t offset) {
+    return classify_samples([&](uint32_t round) {
+      const uint64_t count = (uint64_t{1} << 35) + round;
+      return StateSample{
+          .words = {{StateWord::make_key(1, role), count}, {StateWord::make_key(2, kText), count + offset}}};
+    });
+  };
+  EXPECT_EQ(classify_text(kVariable, 0), Change::kCounter);
+  EXPECT_EQ(classify_text(kVariable, 1), Change::kCounter);
+  EXPECT_EQ(classify_text(kVariable, 500), Change::kValues);
+  EXPECT_EQ(classify_text(kOther, 0), Change::kValues);
+}
+
 TEST(ValueHistoryTest, WordsWithOneKeyArePairedInOrder) {
   ValueHistory history;
   for (const uint32_t round : {0, 1}) history.add_sample(round, {1, {{7, 2}, {7, 9}, {7, 8}}});

@@ -40,6 +40,13 @@ ThreadSample make_computing_sample(uint64_t value) {
   return sample;
 }
 
+ThreadSample make_interpreting_sample(bool is_dispatching) {
+  ThreadSample sample = make_computing_sample(0);
+  sample.frames[0].is_interpreted = true;
+  sample.is_dispatching = is_dispatching;
+  return sample;
+}
+
 uint64_t get_result_bits(uint32_t step) { return std::bit_cast<uint64_t>(1e6 / (step + 1.7)); }
 
 // `make_sample` gets the round, and the index of the sample among all. The thread wakes in each round.
@@ -72,6 +79,22 @@ TEST(ThreadTrackerTest, ActivityOfEachKindOfLoop) {
       {"two polls", 4,
        [](auto round, auto) { return make_call_sample("PMPI_Test", kFirstCallSite + round % 2); },
        Activity::kRepeats},
+      {"lock and unlock of a window", 4,
+       [](auto, auto index) {
+         return make_call_sample(index % 2 == 0 ? "PMPI_Win_lock" : "PMPI_Win_unlock",
+                                 kFirstCallSite + index % 2);
+       },
+       Activity::kRepeats},
+      {"requests to a store between sleeps", 1,
+       [](auto round, auto) {
+         return round == 0 ? make_call_sample("c10d::TCPStore::add", kSecondCallSite)
+                           : make_blocked_sample("nanosleep", WaitKind::kSleep);
+       },
+       Activity::kRepeats},
+      {"empty loop of an interpreter", 32, [](auto, auto) { return make_interpreting_sample(true); },
+       Activity::kRepeats},
+      {"built-in function", 32, [](auto, auto) { return make_interpreting_sample(false); },
+       Activity::kAdvances},
       {"polls with an index", 4,
        [](auto, auto index) { return make_call_sample("PMPI_Test", kFirstCallSite, 100 + index * 7 % 24); },
        Activity::kRepeats},
@@ -165,16 +188,19 @@ TEST(ThreadTrackerTest, WakesOfAThrottledWriterAreNoTransfer) {
 }
 
 TEST(ThreadTrackerTest, ConditionHasHiddenWakersUnlessItIsPrivateAndNoSignalIsHandled) {
-  const auto find_waker = [](bool is_private, bool handles_signals) {
+  const auto find_waker = [](bool is_private, int signal_number, bool may_survive_interrupt) {
     ThreadSample sample = make_blocked_sample("futex", WaitKind::kCondition);
+    sample.may_survive_interrupt = may_survive_interrupt;
     sample.wait.is_private_futex = is_private;
     return track_thread(1, [&](auto, auto) { return sample; },
-                        {.caught_signals = get_signal_bit(handles_signals ? SIGUSR1 : SIGINT)})
+                        {.caught_signals = get_signal_bit(signal_number)})
         .hidden_waker;
   };
-  EXPECT_EQ(find_waker(true, false), HiddenWaker::kNone);
-  EXPECT_EQ(find_waker(true, true), HiddenWaker::kSignalHandler);
-  EXPECT_EQ(find_waker(false, false), HiddenWaker::kSharedMemory);
+  EXPECT_EQ(find_waker(true, SIGSEGV, true), HiddenWaker::kNone);
+  EXPECT_EQ(find_waker(true, SIGUSR1, false), HiddenWaker::kSignalHandler);
+  EXPECT_EQ(find_waker(true, SIGINT, true), HiddenWaker::kSignalHandler);
+  EXPECT_EQ(find_waker(true, SIGINT, false), HiddenWaker::kNone);
+  EXPECT_EQ(find_waker(false, SIGINT, false), HiddenWaker::kSharedMemory);
 }
 
 }  // namespace

@@ -2,6 +2,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <bit>
+#include <random>
+
 #include "base/common/lines.h"
 #include "base/evidence/calls.h"
 #include "base/sets/name_set.h"
@@ -224,6 +227,16 @@ TEST(Rules, VerdictOfEachKindOfWait) {
       {"activity: repeats;frame: PMPI_Test", kStalled},
       {"activity: changes;busy: true;frame: PMPI_Test", kStalled},
       {"activity: changes;frame: PMPI_Test", kUndetermined},
+      {"activity: repeats;frame: PMPI_Win_unlock;traffic: bulk", kStalled},
+      {"activity: changes;frame: PMPI_Win_unlock", kUndetermined},
+      {"frame: PMPI_Win_unlock;traffic: bulk", kProgressing},
+      {"activity: repeats;waits_for: sleep;timeout_ms: 1000;may_send_datagrams: true", kUndetermined},
+      // The launch script may have started the child.
+      {"waits_for: file;child 0 thread 0;unknown_owner: true;activity: advances;busy: true", kUndetermined},
+      {"waits_for: file;child 0 thread 0;unknown_owner: true;moved_data: bulk", kUndetermined},
+      {"waits_for: file;child 0 thread 0;unknown_owner: true;waits_for: pipe", kStalled},
+      {"waits_for: condition;child 0 thread 0;unknown_owner: true;activity: advances;busy: true", kHung},
+      {"waits_for: resume;child 0 thread 0;unknown_owner: true;waits_for: pipe", kStalled},
       {"activity: changes;waits_for: sleep;timeout_ms: 1000;moved_data: little", kStalled},
       // Other threads and children open the set. Heartbeats, event loops and monitors prove no progress.
       {"frame: PMPI_Recv;thread 1;waits_for: socket", kStalled},
@@ -265,6 +278,35 @@ TEST(Rules, CountingPollersAwaitABlockedRank) {
                                                 {"3", make_evidence("waits_for: file")}});
   EXPECT_EQ(diagnosis.verdict, Verdict::kStalled);
   EXPECT_THAT(list_suspects(diagnosis), ElementsAre("3"));
+}
+
+TEST(Rules, CountingLoopThatKeepsNoRankWaitingIsUndetermined) {
+  EXPECT_EQ(diagnose_classes({{"0-3", make_evidence("activity: changes;busy: true")}}).verdict,
+            Verdict::kUndetermined);
+  EXPECT_EQ(diagnose_classes({{"0-3", make_evidence("activity: repeats;busy: true")}}).verdict,
+            Verdict::kStalled);
+}
+
+TEST(Rules, OnlyTheTasksOfAFrameworkProveProgress) {
+  const std::string loop =
+      "activity: advances;library_location: serve;waits_for: socket;system_call: epoll_wait;timeout_ms: "
+      "1000;peer: rank ";
+  const auto diagnose_task = [&](const std::string& facts) {
+    return diagnose_classes({{"0", make_evidence(loop + "+1")},
+                             {"1", make_evidence(loop + "0")},
+                             {"2", make_evidence(loop + "0;thread 1;" + facts)},
+                             {"3", make_evidence("waits_for: condition;timeout_ms: 10000")}});
+  };
+  const Diagnosis diagnosis = diagnose_task("waits_for: condition");
+  EXPECT_EQ(diagnosis.verdict, Verdict::kUndetermined);
+  EXPECT_EQ(list_suspects(diagnosis).at(0), "2");
+  EXPECT_EQ(diagnose_task("activity: advances;waits_for: sleep").verdict, Verdict::kProgressing);
+}
+
+TEST(Rules, MajorityThatPollsBesideABlockedRankIsNoSuspect) {
+  EXPECT_THAT(list_suspects(diagnose_classes({{"0-2", make_evidence("activity: repeats;waits_for: sleep")},
+                                              {"3", make_evidence("waits_for: file")}})),
+              ElementsAre("3"));
 }
 
 TEST(Rules, StoppedJobIsNoHang) {
@@ -445,6 +487,89 @@ TEST(WaitGraph, ServersThatAreAbsentFromACollectiveAreSuspects) {
   Operation request = make_receive(0);
   request.peer.kind = evidence::MessagePeer::Kind::kAny;
   EXPECT_EQ(find_first_suspect({{"1-3,5-7", "PMPI_Comm_split", {}}, {"0,4", "PMPI_Recv", {request}}}), "0,4");
+}
+
+TEST(WaitGraph, WorkerThatLeftItsPoolIsTheOnlySuspect) {
+  Operation result = make_receive(0);
+  result.peer.kind = evidence::MessagePeer::Kind::kAny;
+  Operation task = make_receive(0);
+  task.peer.kind = evidence::MessagePeer::Kind::kAbsolute;
+  EXPECT_THAT(
+      list_suspects(diagnose_waits(
+          {{"0", "PMPI_Recv", {result}}, {"1,3-4", "PMPI_Recv", {task}}, {"2", "PMPI_Finalize", {}}})),
+      ElementsAre("2"));
+}
+
+// A model of a binomial tree: each rank receives from its children in turn, and then returns.
+TEST(WaitGraph, RanksThatWaitInAGatheringTreeAreNoSuspects) {
+  constexpr uint64_t kRankCount = 16;
+  for (const char* call : {"PMPI_Gather", "PMPI_Gatherv", "PMPI_Reduce"}) {
+    for (uint64_t culprit = 1; culprit < kRankCount; ++culprit) {
+      Observation observation;
+      std::vector<CommunicationClass> communications;
+      RangeSet other_ranks = RangeSet::from_range(0, kRankCount);
+      const auto add_class = [&](const RangeSet& ranks, const char* name, const Operation& operation) {
+        observation.classes.push_back({ranks, evidence::parse_evidence(make_caller(name)).value()});
+        communications.push_back({ranks});
+        communications.back().communication.operations = {operation};
+      };
+      for (uint64_t child = culprit; child != 0; child &= child - 1) {
+        const uint64_t parent = child & (child - 1);
+        Operation operation = make_collective("world", "0-15");
+        operation.awaited_peer = {evidence::MessagePeer::Kind::kRelative,
+                                  static_cast<int64_t>(child - parent)};
+        add_class(RangeSet::from_value(parent), call, operation);
+        other_ranks -= RangeSet::from_value(parent);
+      }
+      add_class(other_ranks, "PMPI_Barrier", make_collective("world", "0-15"));
+      observation.read_communications = [&] { return communications; };
+      // If only the root waits, it may instead have entered the call alone.
+      std::vector expected{std::to_string(culprit)};
+      if (std::has_single_bit(culprit)) expected.insert(expected.begin(), "0");
+      if (std::has_single_bit(culprit) && call != std::string_view("PMPI_Reduce")) expected.clear();
+      EXPECT_EQ(list_suspects(diagnose_classes({}, std::move(observation))), expected)
+          << call << ' ' << culprit;
+    }
+  }
+}
+
+TEST(WaitGraph, CountingPollersAreStalledOnlyOnACycleOfPollers) {
+  const auto get_verdict = [](const std::string& peer_facts) {
+    CommunicationClass communication{parse_ranks("0-1")};
+    communication.communication.operations = {make_receive(1)};
+    return diagnose_classes(
+               {{"0", make_evidence("activity: changes;frame: PMPI_Test")}, {"1", make_evidence(peer_facts)}},
+               {.read_communications = [&] { return std::vector{communication}; }})
+        .verdict;
+  };
+  EXPECT_EQ(get_verdict("activity: changes;frame: PMPI_Test"), Verdict::kStalled);
+  EXPECT_EQ(get_verdict("frame: PMPI_Recv"), Verdict::kUndetermined);
+}
+
+TEST(WaitGraph, EachSuspectOfARandomJobHasRanks) {
+  using Kind = evidence::MessagePeer::Kind;
+  constexpr uint64_t kRankCount = 5;
+  constexpr std::array kCalls{"PMPI_Recv", "PMPI_Test", "PMPI_Gather", "PMPI_Reduce", "PMPI_Barrier"};
+  std::mt19937 random(1);
+  for (int job_index = 0; job_index < 3000; ++job_index) {
+    Observation observation;
+    std::vector<CommunicationClass> communications;
+    for (uint64_t rank = 0; rank < kRankCount; ++rank) {
+      const size_t call_index = random() % kCalls.size();
+      Operation operation = call_index < 2 ? make_receive(0) : make_collective("world", "0-4");
+      (call_index < 2 ? operation.peer : operation.awaited_peer) = {
+          std::array{Kind::kUnknown, Kind::kAny, Kind::kRelative}[random() % 3],
+          static_cast<int64_t>(1 + random() % 4)};
+      observation.classes.push_back(
+          {RangeSet::from_value(rank), evidence::parse_evidence(make_caller(kCalls[call_index])).value()});
+      communications.push_back({RangeSet::from_value(rank)});
+      communications.back().communication.operations = {operation};
+    }
+    observation.read_communications = [&] { return communications; };
+    for (const Suspect& suspect : diagnose_classes({}, std::move(observation)).suspects)
+      ASSERT_TRUE(!suspect.ranks.empty() && RangeSet::from_range(0, kRankCount).includes(suspect.ranks))
+          << job_index;
+  }
 }
 
 TEST(WaitGraph, KnownCycleIsNamedBesideUnknownCommunicators) {
