@@ -66,3 +66,13 @@ other changes of the stop table too.
 `events` held back a stop of a process with breakpoints for 150 ms, in case it was a hit, and published it at once if the process seemed to run again. Both are guesses, and under load
 they gave false `stopped` and `continued`. The monitor now asks the holder, through the socket of its reports. The holder answers only while the process has no unrecorded hit, so each earlier
 hit's report precedes the answer. A periodic report without a request was rejected: it would wake the node server 20 times a second beside every job under `watch --crash`.
+
+## Locked memory
+
+The rings need more of `ulimit -l` than 0.5.0 did, and that stays open. These were considered, and none was built:
+
+| option | why not |
+| --- | --- |
+| One ring for all addresses of a thread (`PERF_EVENT_IOC_SET_OUTPUT`) | It saves at most a factor of four, and still grows with the threads. Linux redirects a thread's events only within that thread. |
+| A mapping without data pages | It has no samples, and so neither the hit's time nor the argument of `raise`. |
+| Poll the count of a thread that gets no ring | The same lack. It would bring back the hits that ended a later suspension, where `ENOMEM` now names the remedy. |
