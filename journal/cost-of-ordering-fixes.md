@@ -10,4 +10,4 @@ The fixes changed both protocols, so `src/tgfsd/hot_functions.ld` is stale. One 
 | `tgfs stacks` | 69.2, 73.8, 63.3 | 64.5, 66.7, 67.6 |
 | One rank | 1.56, 2.06, 1.79 | 1.62, 1.80, 1.83 |
 
-An open and read took 1-10% longer. The stale list can explain up to 5%, and was not regenerated to check that.
+An open and read took 1-10% longer. A fresh list [gained 0-3% of the daemons' CPU time](prefetch-bound.md#each-change-by-itself).

@@ -1,6 +1,6 @@
 # What a perfect prefetch would gain
 
-Continues [hot-path.md](hot-path.md). The target was an open plus read within twice the floor. **The daemons' CPU time is 2.1-2.2 floors, so it is missed.**
+Continues [hot-path.md](hot-path.md). The target was an open plus read within twice the floor. **The daemons' CPU time is 2.0-2.2 floors, so it is missed.**
 
 ## Method
 
@@ -53,9 +53,12 @@ So cache misses that a prefetch can hide are at most 6 of the 92 us of a node an
 
 With the three, 512 nodes took 83.9 us against 85.8 for d55b0bcb, 86.1 for a2555a5f and 38.7 for the floor.
 
+**An EPYC shows no gain.** With 1,024 nodes on 8 cores, c153102d took 90.2 us, against 90.0 for d55b0bcb, 90.9 for a2555a5f and 44.4 for the floor. On the Xeon it took 91.4 against 94.2
+for a2555a5f. c153102d also has the changes of the failure detector.
+
 **Wrong guesses.** That the heap's prefetch wastes time on its unused lines. That libssl's 55 scattered lines of a link are worth a prefetch.
 
 ## What stands in the way
 
-Twice the floor needs another 7 us, and a front end that takes no time. A perfect prefetch would give 3 more. The rest is the first execution of code after a context
+On the Xeon, twice the floor needs another 7 us, and a front end that takes no time. A perfect prefetch would give 3 more. The rest is the first execution of code after a context
 switch, of which libssl has the largest part. [A private record layer](daemon-cost.md#records-outside-libssl) saved 15%, which would suffice, and stays rejected for security.
