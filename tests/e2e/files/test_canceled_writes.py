@@ -27,7 +27,9 @@ def test_large_library_write_sends_no_further_part_after_its_client_is_killed(st
 
     arguments = [sys.executable, "-c", WRITER, cluster.session_directory]
     environment = {**cluster.environment, "PYTHONPATH": str(SOURCE_DIRECTORY / "python")}
-    with subprocess.Popen(arguments, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as writer:
+    with subprocess.Popen(
+        arguments, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    ) as writer:
         try:
             assert writer.stdout.readline()
             wait_until(lambda: count_pending_operations() == 0, "the end of the open")

@@ -2,6 +2,9 @@
 
 #include <list>
 
+#include <algorithm>
+#include <list>
+
 #include "full_listener.h"
 #include "loop_test_support.h"
 #include "runtime/transport/probe_system.h"
