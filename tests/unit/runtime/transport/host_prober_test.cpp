@@ -1,7 +1,5 @@
 #include "runtime/transport/host_prober.h"
 
-#include <list>
-
 #include <algorithm>
 #include <list>
 
