@@ -10,7 +10,8 @@ failure detector judged each link by itself. On a2555a5f:
 
 ## Question for the cluster
 
-One machine can't show a kernel that gets no CPU time, or hold 160,000 daemons. Do the discards and the worst reads fall there, and does a paused or cut-off machine cost one wait?
+One machine can't show a kernel that gets no CPU time, or hold 160,000 daemons. Do the discards and the worst reads fall there, and does a paused or cut-off machine cost one wait? Is the worst read that of 0.4.0,
+and do scattered silent nodes cost one wait under 16 readers?
 
 ## The model
 
