@@ -33,20 +33,21 @@ bool is_stepped(const NumberRange& range) { return range.step > 1 && range.size(
 class SteppedValues {
  public:
   bool contains(std::span<const NumberRange> ranges, uint64_t value, size_t digit_count) const {
-    std::call_once(flag_, [&] {
+    const std::lock_guard lock(mutex_);
+    if (keys_.empty()) {
       for (const NumberRange& range : ranges) {
         for (uint64_t number = range.first; is_stepped(range) && number <= range.last; number += range.step)
           keys_.push_back(get_key(number, count_digits(number, range.width)));
       }
       std::ranges::sort(keys_);
-    });
+    }
     return std::ranges::binary_search(keys_, get_key(value, digit_count));
   }
 
  private:
   static uint64_t get_key(uint64_t value, size_t digit_count) { return kPowersOfTen[digit_count] + value; }
 
-  mutable std::once_flag flag_;
+  mutable std::mutex mutex_;
   mutable std::vector<uint64_t> keys_;
 };
 
