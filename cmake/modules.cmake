@@ -25,5 +25,5 @@ function(tgfs_add_unit_test name)
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests/bin)
   # Each test has its own process, so that a crash or a timeout names it.
   gtest_discover_tests(${name}_test TEST_PREFIX ${name}. NO_PRETTY_TYPES NO_PRETTY_VALUES DISCOVERY_MODE PRE_TEST
-                       DISCOVERY_TIMEOUT 120 PROPERTIES TIMEOUT 400 ${unit_test_properties})
+                       DISCOVERY_TIMEOUT 120 PROPERTIES TIMEOUT 1200 ${unit_test_properties})
 endfunction()

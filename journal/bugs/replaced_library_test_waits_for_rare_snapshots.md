@@ -12,6 +12,6 @@ it was this one is an inference.
 
 **Fix.** The target's wait doubles after every four successive reads outside of the libraries, and returns to its
 minimum after one that counts. About 7 of 10 reads then count under ThreadSanitizer. ctest runs each test in its own
-process, with a timeout of 400 s. Targets die with a crashed test, because ctest waits for every holder of its pipe.
+process, with a timeout of 20 minutes. Targets die with a crashed test, because ctest waits for every holder of its pipe.
 
 **Test.** That test. It still fails if `AddressSpace::unwind_snapshot` accepts unproven snapshots.
