@@ -21,6 +21,8 @@ ip link set lo up
 hostname login
 echo '127.0.0.1 localhost login n1 n2 n3' > /tmp/.suite/hosts
 mount --bind /tmp/.suite/hosts /etc/hosts
+# A login through sshd would run it. Its programs, such as pyenv, take locks that a killed host leaves to all later cases.
+if [[ -e ~root/.bashrc ]]; then mount --bind /dev/null ~root/.bashrc; fi
 echo 10000 > /proc/sys/kernel/ns_last_pid # A PID in an output then differs from every rank and count.
 cd /tmp/case
 "$@" || exit
