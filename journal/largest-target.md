@@ -21,3 +21,10 @@ No read of the training job lacked a healthy rank. The 32 node servers cost thre
 reader and only the lossy machine, the same 32 losses cost one read of 1.2 s. The loss of the relay was not visible in the times. The machine had been cut off before the load began.
 
 A wrong guess in the benchmark: it first expected `complete` from the small jobs. They are `partial` with all their ranks, because an unreachable node could have a second claim.
+
+## Why the dead node servers count as late
+
+This is from reading, and was not confirmed by a run. The benchmark drops only a daemon's *listening* ports. But a node server on its relay's host keeps the connection on which it has joined
+(`ChildDaemon::should_keep_join_link`), and that has an ephemeral port at the node's end. So the kernel still acknowledges the relay's requests, and the fault is a hung node server on a live host, which is awaited for 4 s by design.
+The run that took 1.2 s fits if those links had been replaced by then, since a relay connects to the listening port. The second wait is probably that of the node servers which were paused after the first one had begun.
+To imitate a lost host, the rule must also drop the ports of the daemon's established connections (`ss -a` instead of `ss -l`).

@@ -1,8 +1,8 @@
 # Silent daemon taken for late
 
-**Found by** a run of 32,768 nodes with 16 readers, on a2555a5f.
+**Found by** the simulator, in a model of [a run of 32,768 nodes](../largest-target.md) whose own delays probably have another cause.
 
-**Symptom.** 32 nodes whose ports a firewall dropped cost three reads of 3-5 s, and became suspect as late.
+**Symptom.** Under continuous reads, 16 nodes whose packets a firewall dropped cost a read 2.2-2.5 s instead of 1.1.
 
 **Cause.** Probes were shared by host, so each message of another daemon on that host ended the silence.
 
