@@ -1,6 +1,7 @@
 #!/bin/bash
 # A rank alternates 400 us of computation with a sleep of 400 us, so it spends over half of its wall time in
 # wait_for_neighbor. `tgfs profile` gives each frame's share of wall time, including blocked time.
+# exclusive: yes
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 -fno-inline -DPHASE_US=$((trigger ? 400 : 20000)) << 'END'

@@ -1,6 +1,7 @@
 #!/bin/bash
 # A rank spends a quarter of its time in relax_grid, whose local array takes 100 KB of stack, as Fortran's automatic
 # arrays do. `tgfs profile` must give that share: with about 600 samples, 25% has a standard error below 2 points.
+# exclusive: yes
 . "$CASE_COMMON"
 trigger=1
 compile_c program -g -O1 -fno-inline -DARRAY_BYTES=$((trigger ? 100000 : 1000)) << 'END'
