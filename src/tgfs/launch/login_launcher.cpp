@@ -181,12 +181,13 @@ class LoginLauncher {
     return status.has_value();
   }
 
-  // Without the host's name, equal failures fold into one line.
+  // Without the host's name, equal failures fold into one line. ssh's own name has options appended.
   Status describe_exit(const Login& connection) const {
     if (connection.last_output.empty())
       return make_error(ECONNRESET, "{} exited without a message", get_launcher_name());
     const std::string output =
-        absl::StrReplaceAll(connection.last_output, {{" " + connection.host + " port", " port"},
+        absl::StrReplaceAll(connection.last_output, {{"ssh -o ControlMaster=no: ", "ssh: "},
+                                                     {" " + connection.host + " port", " port"},
                                                      {" " + connection.host + ":", ":"},
                                                      {"@" + connection.host + ":", ":"},
                                                      {" \"" + connection.host + '"', ""},
