@@ -169,9 +169,10 @@ void ProcessTable::mark_active_processes() {
     // A starting process is read often, and a rank of age t only O(log t) times.
     const Duration interval = std::min((now_ - entry.change_time) / 4,
                                        polling == Polling::kRegular ? kMaxPollInterval : Duration::max());
-    const bool is_old = now_ - entry.read_time >= interval ||
-                        (entry.info && entry.info->has_claims() &&
-                         (!is_watched || (has_job_changed_ && polling == Polling::kRegular)));
+    const bool is_old =
+        now_ - entry.read_time >= interval || (entry.info && entry.info->has_claims() &&
+                                               (!is_watched || entry.info->lacks_spawned_group_number() ||
+                                                (has_job_changed_ && polling == Polling::kRegular)));
     if (!is_old && (is_watched || !entry.info)) continue;
     const auto cpu_time = read_cpu_time(pid);
     if (cpu_time == entry.cpu_time) continue;

@@ -109,7 +109,8 @@ std::optional<RankIdentity> ProcessScanner::find_rank(const Process& process) {
   const auto has_process = [&] {
     return snapshot && snapshot->tree.find_by_key(process.get_key()) != nullptr;
   };
-  if (!has_process()) snapshot = scan_processes().value_or(nullptr);
+  if (!has_process() || snapshot->tree.find_by_key(process.get_key())->lacks_spawned_group_number())
+    snapshot = scan_processes().value_or(nullptr);
   if (!has_process()) return std::nullopt;
   for (const auto& [name, job] : snapshot->jobs) {
     for (const auto& [rank, pid] : job.rank_pids) {
