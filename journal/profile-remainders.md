@@ -15,6 +15,9 @@ The instant of an observation decides the state. A stack counts only if it is of
 | Sleeps of 400 us | over 50% | 0% | 49%, and 2.5% `[not sampled]` |
 | A frame of 100 KB | 25% | 5-6% | 21% |
 
+With six such jobs on four cores, in ten runs each, the sleeps got 36-43% of the wall time. **The large frame got 30-43% of the two functions' time.** The cause was not traced. Probably a
+thread that waits for a CPU is stopped only after it has resumed, when this program's phase has expired by the clock and the next one has begun.
+
 A sleep is often over before its stack is read. The next one with the same system call, instruction and stack pointer then stands for it, within 12 attempts. Two callers with equal
 frame sizes are not told apart by that. Without the attempts, brief sleeps would mostly be `[not sampled]`.
 
