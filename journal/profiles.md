@@ -227,3 +227,10 @@ and nobody in the 10 balanced ones. In both misses, a quarter of the time was a 
 - A telemetry thread sleeps while it holds a mutex. The lengths of helpers' sleeps did not separate it, so that change fitted the first test's program more than its kind.
 
 One right rank got a wrong frame as its cause, because `gc.collect()` has no Python frame of its own.
+
+## 160,000 nodes
+
+`tgfs profile --duration 2s` took 7-16 s. It reads three times, and each read cost a simulated node 1.1 ms of CPU time, twelve times as much as its stacks. The filter allocated
+and hashed a string for each frame of each member, and kept a member's times in a `std::map`. It now compares a frame with its caller's first callee before any hash, and copies each
+new frame once. With a cheaper simulated file, that took a read of 3,000 nodes from about 3.4 s of CPU time to 2.1 (one run each), and left a flat profile. The command also omits its second read if
+the first has ended late. Together, with that day's other changes, on 33 machines: 5.0, 3.1 and 3.2 s, against 7.1, 5.6 and 5.5 for a2555a5f. All six were complete.

@@ -9,13 +9,13 @@ namespace {
 
 bool is_whitespace(char byte) { return byte == ' ' || (byte >= '\t' && byte <= '\r'); }
 
+}  // namespace
+
 std::string_view take_field(std::string_view& text, char separator) {
   const std::string_view field = text.substr(0, text.find(separator));
   text.remove_prefix(std::min(text.size(), field.size() + 1));
   return field;
 }
-
-}  // namespace
 
 std::string_view take_line(std::string_view& text) { return take_field(text, '\n'); }
 

@@ -11,6 +11,8 @@ namespace tgfs {
 
 // Removes the first line from `text`, and returns it without its newline.
 std::string_view take_line(std::string_view& text);
+// Removes the first field and its separator from `text`, and returns the field.
+std::string_view take_field(std::string_view& text, char separator);
 
 // Splits `text` at each `separator`, and drops an empty last field.
 std::vector<std::string_view> split_fields(std::string_view text, char separator);

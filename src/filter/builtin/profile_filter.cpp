@@ -3,7 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
-#include <map>
+#include <memory_resource>
 #include <tuple>
 
 #include "base/common/communication_frames.h"
@@ -50,12 +50,14 @@ double to_fraction(const Extreme& share) { return static_cast<double>(share.valu
 // Times are in microseconds, and include the callees, except for `own_sum`.
 struct FrameNode {
   uint32_t parent = 0;
-  std::string frame;
+  std::string_view frame;     // In `ProfileState::frame_memory`, or in the encoded state.
   uint64_t member_count = 0;  // Of those that have the frame.
   uint64_t sum = 0;
   uint64_t own_sum = 0;
   Extremes times;
-  Extremes shares;  // Of each member's own time, which is kWholeShare.
+  Extremes shares;           // Of each member's own time, which is kWholeShare.
+  uint32_t first_child = 0;  // Only from `add_child`.
+  uint64_t member_time = 0;  // During `add_member`, 1 more than its time if the member has the frame.
 
   void merge_times(const FrameNode& other) {
     if (other.member_count == 0) return;
@@ -73,12 +75,27 @@ struct ProfileState {
   std::vector<FrameNode> nodes{1};  // The root has no frame. A parent precedes its children.
   StragglerEvidence stragglers;
   uint64_t sample_count = 0;
-  absl::flat_hash_map<std::pair<uint32_t, std::string>, uint32_t> indexes;  // Only those from `add_child`.
+  // Only those from `add_child`, without first children: most frames have one callee.
+  absl::flat_hash_map<std::pair<uint32_t, std::string_view>, uint32_t> indexes;
+  std::unique_ptr<std::pmr::monotonic_buffer_resource> frame_memory =
+      std::make_unique<std::pmr::monotonic_buffer_resource>();
 
   uint32_t add_child(uint32_t parent, std::string_view frame) {
-    const auto [position, is_new] = indexes.try_emplace({parent, std::string(frame)}, nodes.size());
-    if (is_new) nodes.push_back({parent, std::string(frame)});
-    return position->second;
+    const uint32_t first_child = nodes[parent].first_child;
+    if (first_child != 0) {
+      if (nodes[first_child].frame == frame) return first_child;
+      if (const auto position = indexes.find({parent, frame}); position != indexes.end())
+        return position->second;
+    }
+    const auto index = static_cast<uint32_t>(nodes.size());
+    char* const copy = static_cast<char*>(frame_memory->allocate(frame.size() + 1, 1));
+    nodes.push_back({parent, {copy, frame.copy(copy, frame.size())}});
+    if (first_child == 0) {
+      nodes[parent].first_child = index;
+    } else {
+      indexes.emplace(std::pair(parent, nodes.back().frame), index);
+    }
+    return index;
   }
 
   void encode(ByteWriter& writer) const { writer.write(nodes, stragglers, sample_count); }
@@ -100,7 +117,7 @@ class ProfileRenderer {
       children_[state.nodes[index].parent].push_back(index);
     for (std::vector<uint32_t>& children : children_) {
       std::ranges::sort(children, {}, [&](uint32_t index) {
-        return std::pair(~state.nodes[index].sum, std::string_view(state.nodes[index].frame));
+        return std::pair(~state.nodes[index].sum, state.nodes[index].frame);
       });
     }
   }
@@ -224,16 +241,22 @@ struct ProfileReduction {
       total_time += stacks.emplace_back(line.substr(0, space), *time).second;
     }
     if (total_time == 0) return {};
-    std::map<uint32_t, uint64_t> times{{0, total_time}};  // By node.
-    for (const auto& [stack, time] : stacks) {
+    std::vector<uint32_t> own_indexes{0};  // Of the nodes with a `member_time`.
+    state.nodes[0].member_time = total_time + 1;
+    for (auto [stack, time] : stacks) {
       uint32_t index = 0;
-      for (const std::string_view frame : split_fields(stack, ';')) {
-        times[index = state.add_child(index, frame)] += time;
+      while (!stack.empty()) {
+        const std::string_view frame = take_field(stack, ';');
+        index = state.add_child(index, frame);
+        uint64_t& member_time = state.nodes[index].member_time;
+        if (member_time == 0) own_indexes.push_back(index);
+        member_time = std::max<uint64_t>(member_time, 1) + time;
         if (!keeps_library_frames && is_communication_frame(frame)) break;
       }
       state.nodes[index].own_sum += time;
     }
-    for (const auto& [index, time] : times) {
+    for (const uint32_t index : own_indexes) {
+      const uint64_t time = std::exchange(state.nodes[index].member_time, 0) - 1;
       const Extreme share{time * kWholeShare / total_time, member};
       state.nodes[index].merge_times({.member_count = 1,
                                       .sum = time,

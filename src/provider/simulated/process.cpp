@@ -238,9 +238,13 @@ Bytes SimulatedProcess::read_wait() const {
 Bytes SimulatedProcess::read_profile() const {
   const Bytes stack = read_stack();
   std::string frames(trim_text(stack.view));
-  std::ranges::replace(frames, '\n', ';');
+  bool is_waiting = false;
+  for (std::string_view rest = frames; !rest.empty();) {
+    const std::string_view frame = take_field(rest, '\n');
+    is_waiting |= is_communication_frame(frame);
+    if (!rest.empty()) frames[rest.data() - frames.data() - 1] = ';';
+  }
   evidence::TimeShares shares{};
-  const bool is_waiting = std::ranges::any_of(split_fields(stack.view, '\n'), is_communication_frame);
   for (auto& period : shares) {
     period[static_cast<size_t>(is_waiting ? evidence::TimeUse::kCommunication : evidence::TimeUse::kWork)] =
         evidence::kWholePermille;

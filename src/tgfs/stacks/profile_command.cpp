@@ -181,7 +181,10 @@ Result<ExitStatus> profile_job(client::Session& session, ProfileOptions options)
   // A node can name the frames only while a process has their files, and the job may end before the profile.
   Result<tools::GroupReport> report;
   const TimePoint start_time = Clock::now();
+  const TimePoint end_time = start_time + options.duration;
   for (const Duration time : {options.duration / 8, options.duration / 2, options.duration}) {
+    // After a slow first read, the second would only delay the last.
+    if (time == options.duration / 2 && Clock::now() > end_time - options.duration / 4) continue;
     std::this_thread::sleep_until(start_time + time);
     if (report = tools::read_report(*file); !report) return forward_error(report);
   }
