@@ -13,10 +13,11 @@ has_monitored_ranks() {
   ((count >= $1)) && "${as_user[@]}" tgfs ls jobs > /dev/null  # The reply to the open precedes that to the listing.
 }
 
-# Usage: has_breakpoints ADDRESS_COUNT. Each thread of each rank has that many. Their holder enables them before it sleeps.
+# Usage: has_breakpoints ADDRESS_COUNT [THREAD_COUNT]. Each thread of each rank has that many. Their holder enables them
+# before it sleeps. Without THREAD_COUNT, it asks the session.
 has_breakpoints() {
   local directory count=0 thread_count
-  thread_count=$(tgfs read jobs/@all/@all:filter=concat/status 2> /dev/null | awk '$1 == "thread_count:" {sum += $2} END {print sum + 0}')
+  thread_count=${2:-$(tgfs read jobs/@all/@all:filter=concat/status 2> /dev/null | awk '$1 == "thread_count:" {sum += $2} END {print sum + 0}')}
   for directory in $(list_named_processes tgfs-leases); do
     count=$((count + $(find "$directory/fd" -lname '*perf_event*' 2> /dev/null | wc -l)))
     grep -qs '^State:.S' "$directory/status" || return 1

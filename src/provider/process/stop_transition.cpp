@@ -106,7 +106,7 @@ bool add_hit(StopEntry& entry, const StopObservation& observation, const StopEve
   // A later hit proves that the process has left the stop, although its signal can look like the marker.
   if (entry.is_confirmed() && entry.confirmation_time < event.hit_time) entry = {};
   // These holders have taken the hit for another program's stop.
-  if (!observation.has_own_signal) entry.phase = kSignaled;
+  if (!observation.has_own_signal && entry.phase != kJoined) entry.phase = kSignaled;
   StopHolder holder = event.caller;
   const auto lease = std::ranges::find_if(entry.holders, [&](const StopHolder& other) {
     return other.is_lease() && other.server == holder.server && other.owner == holder.owner;

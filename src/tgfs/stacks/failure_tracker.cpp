@@ -8,10 +8,13 @@
 #include <map>
 #include <string_view>
 
+#include "base/common/parsing.h"
+
 namespace tgfs::stacks {
 namespace {
 
-// A shell reports a signal as 128 plus its number.
+// A shell reports a signal as this plus its number.
+constexpr uint32_t kMinSignalStatus = 128;
 constexpr std::array<std::string_view, 6> kTerminationDetails{"SIGTERM", "SIGINT", "SIGHUP",
                                                               "143",     "130",    "129"};
 
@@ -34,6 +37,10 @@ bool is_termination(const RankEvent& event) {
 bool is_single(const std::string& members) { return members.find_first_of(",-[") == std::string::npos; }
 
 }  // namespace
+
+bool RankEvent::may_be_handled() const {
+  return is_abnormal_end() && (is_termination(*this) || (kind == "exited" && parse_leading_number(detail) < kMinSignalStatus));
+}
 
 std::string format_ranks(const std::string& members) {
   return (is_single(members) ? "rank " : "ranks ") + members;
@@ -86,7 +93,7 @@ void FailureTracker::add_live_ranks(const RangeSet& ranks) {
 
 void FailureTracker::remove_exit_statuses(const RangeSet& ranks) {
   for (RankEnd& end : ends_) {
-    if (end.kind != "exited" || (end.ranks & ranks).empty()) continue;
+    if (!end.may_be_handled() || (end.ranks & ranks).empty()) continue;
     end.members = names_.format_set(end.ranks -= ranks);
     end.first_member = end.ranks.empty() ? "" : names_.format_set(RangeSet::from_value(end.ranks.front()));
     end.host.clear();

@@ -25,6 +25,8 @@ struct RankEvent {
   // Whether `break @crash` holds the members.
   bool is_held() const { return kind == "crash"; }
   bool is_abnormal_end() const { return (is_exit() || is_held()) && !detail.empty() && detail != "0"; }
+  // Whether a script can cause or expect this end of its command: a status, or the signal of `timeout`.
+  bool may_be_handled() const;
 };
 
 // Returns a predicate such as `was killed by SIGKILL`.
@@ -41,7 +43,7 @@ class FailureTracker {
   void add_event(const RankEvent& event);
   // `ranks` have been alive since the last `add_event`.
   void add_live_ranks(const RangeSet& ranks);
-  // Forgets the exit statuses of `ranks`, which were those of a script's earlier commands.
+  // Forgets the ends of `ranks` that `may_be_handled`, which were those of a script's earlier commands.
   void remove_exit_statuses(const RangeSet& ranks);
   bool has_abnormal_end() const { return !ends_.empty(); }
   // Those that have outlived the first abnormal ends.

@@ -2,7 +2,6 @@
 
 #include <thread>
 
-#include "base/common/parsing.h"
 #include "tgfs/stacks/crash_report.h"
 
 namespace tgfs::stacks {
@@ -24,8 +23,6 @@ constexpr Duration kFailureDelay = 300ms;
 constexpr Duration kMaxCommandDelay = 30s;
 // A rank can be absent for other causes at the moment in which its script starts a command.
 constexpr int kMinAbsenceCount = 4;
-// A shell reports a signal as this plus its number.
-constexpr uint32_t kMinSignalStatus = 128;
 
 }  // namespace
 
@@ -85,6 +82,7 @@ bool JobEvents::refresh_ranks() {
     const RangeSet program_ranks = states->program_ranks & failed_command_ranks;
     tracker_.remove_exit_statuses(program_ranks);
     failed_command_ranks_ -= program_ranks;
+    has_printed_termination_ &= tracker_.get_termination().has_value();
   } else if (!is_transient_failure(listing_error_code_)) {
     listed_states_ = {.has_remainder = describes_remainder(states.error().message)};
   }
@@ -102,8 +100,7 @@ void JobEvents::add_event(const RankEvent& event, const RangeSet& command_ranks)
   if (!event.is_exit()) return;
   refresh_time_ = std::min(refresh_time_, Clock::now() + kShortRefreshInterval);
   const RangeSet ranks = names_.parse_set(event.members);
-  if (event.is_abnormal_end() && event.kind == "exited" &&
-      parse_leading_number(event.detail) < kMinSignalStatus) {
+  if (event.may_be_handled()) {
     failed_command_ranks_ |= ranks & command_ranks;
     command_exit_time_ = command_time_ = Clock::now();
   }

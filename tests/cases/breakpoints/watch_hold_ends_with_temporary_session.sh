@@ -1,8 +1,9 @@
 #!/bin/bash
 # shellcheck disable=SC2015
 # `watch --crash --hold 2m` runs without a session, as in the example of watch.md, and so starts a temporary one. The
-# crashed rank must stay held for that time, for a debugger, or the option must be refused.
+# crashed rank must stay held for that time, for a debugger.
 . "$CASE_COMMON"
+. "${CASE_COMMON%/*}/watch_state.sh"
 trigger=1
 ulimit -c 0
 compile_c program -g << 'END'
@@ -13,8 +14,7 @@ END
 start_job 1 ./program
 if ((trigger)); then unset TGFS_SESSION; else start_session; fi
 (status=0; tgfs watch --crash --hold 2m job || status=$?; echo "exit status of watch: $status") > watch.log 2>&1 &
-sleep 4
-if grep -q 'exit status of watch: [12]' watch.log; then exit 0; fi
+wait_until has_breakpoints 1 1
 touch may_crash
 wait_until grep -q 'while it was held' watch.log
 sleep 5

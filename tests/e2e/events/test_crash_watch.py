@@ -225,6 +225,8 @@ def test_exits_during_a_pause_of_the_node_server_keep_their_order(
     session.start(mount=False)
     with run_stepping_job(tmp_path, "steps", 2) as ranks, run_tool(session, "watch") as watch:
         node = wait_until_monitored(session, 2)
+        # The monitor takes this command's events only once it has registered each pidfd.
+        session.run("write", "jobs/steps/@all/ctl", "resume")
         node.suspend()
         for rank, signal_number in zip(reversed(ranks), signals, strict=True):
             rank.send_signal(signal_number)

@@ -87,6 +87,15 @@ TEST(FailureTrackerTest, SilentRanksAreCandidatesAndRemovedStatusesAreNot) {
   EXPECT_TRUE(tracker.get_late_ranks().empty());
 }
 
+TEST(FailureTrackerTest, TerminatedCommandExcusesNoFailureOfTheProgram) {
+  RankNames names;
+  FailureTracker tracker(names);
+  tracker.add_event(make_end("0", "SIGTERM", 1, "a"));
+  tracker.remove_exit_statuses(names.parse_set("0"));
+  tracker.add_event(make_end("1", "3", 2, "a"));
+  EXPECT_EQ(format_failure(tracker.get_failure().value()), "rank 1 on a exited with status 3");
+}
+
 // Rank R is the R-th to end. The hosts have unrelated clocks, and their events arrive with any delays.
 TEST(FailureTrackerTest, TrueFirstFailureIsAlwaysNamed) {
   constexpr int kRankCount = 6;
