@@ -39,7 +39,8 @@ bool is_single(const std::string& members) { return members.find_first_of(",-[")
 }  // namespace
 
 bool RankEvent::may_be_handled() const {
-  return is_abnormal_end() && (is_termination(*this) || (kind == "exited" && parse_leading_number(detail) < kMinSignalStatus));
+  return is_abnormal_end() &&
+         (is_termination(*this) || (kind == "exited" && parse_leading_number(detail) < kMinSignalStatus));
 }
 
 std::string format_ranks(const std::string& members) {

@@ -1,11 +1,8 @@
 #!/bin/bash
 # Queued calls of different login sessions take turns, and one client fails no operation of another. For 15 s, 800
-# threads of one login session list nodes/@all/proc. Listings and lookups carry no login session, so the one listing of
-# `tgfs watch`, in another session, waits behind all of them and gets EBUSY. The watch then exits for good, so the job
-# is unwatched after the load has ended. `tgfs ls jobs` of a third session is refused too. With trigger=0 the threads
-# read `status` of all ranks, which overloads the same queue.
+# threads of one login session list nodes/@all/proc. The listings of `tgfs watch` and of `tgfs ls jobs`, in other
+# sessions, get no EBUSY. With trigger=0 the threads read `status` of all ranks, which overloads the same queue.
 # exclusive: yes
-# expected_failure: race
 trigger=1
 . "$CASE_COMMON"
 ulimit -S -n 4096
@@ -43,5 +40,5 @@ expect_at_most 'threads, compared with the calls that have waited in the queue' 
 wait "$listing_pid"
 output=$(cat listings.txt)
 echo "$output"
-[[ ! -e watch_status ]] || check_known_issue fail_case "the watch has exited with status $(cat watch_status): $(tail -1 watch.txt)"
-check_known_issue reject_output overloaded
+[[ ! -e watch_status ]] || fail_case "the watch has exited with status $(cat watch_status): $(tail -1 watch.txt)"
+reject_output overloaded

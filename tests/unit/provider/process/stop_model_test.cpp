@@ -518,23 +518,28 @@ TEST(StopModelTest, PassesStopsToTheSuccessorAndEndsLeases) {
 
 TEST(StopModelTest, StopThatJoinsAnotherTablesStopIsNamedUntilItIsResumed) {
   const StopHolder holder{1, 10};
-  const StopTransition joined = compute_stop_transition({}, {.state = StopState::kStopped, .has_other_marker = true},
-                                                        {.kind = Kind::kHold, .caller = holder}, kNow);
+  const StopTransition joined =
+      compute_stop_transition({}, {.state = StopState::kStopped, .has_other_marker = true},
+                              {.kind = Kind::kHold, .caller = holder}, kNow);
   EXPECT_EQ(joined.signal, StopSignal::kStopProcess);
   const StopObservation stopped{.state = StopState::kStopped, .has_foreign_stop = true};
   // The signal of a second thread's unrecorded hit looks like a marker.
   const StopEntry hit_entry =
-      compute_stop_transition(joined.entry, stopped, {.kind = Kind::kHit, .caller = {1, 10, 7, kLeaseExpiry}}, kNow).entry;
+      compute_stop_transition(joined.entry, stopped, {.kind = Kind::kHit, .caller = {1, 10, 7, kLeaseExpiry}},
+                              kNow)
+          .entry;
   for (const StopEntry& entry : {joined.entry, hit_entry}) {
     const auto end_session = [&](StopPolicy policy) {
-      return compute_stop_transition(entry, stopped, {.kind = Kind::kEndSession, .caller = holder, .policy = policy}, kNow);
+      return compute_stop_transition(entry, stopped,
+                                     {.kind = Kind::kEndSession, .caller = holder, .policy = policy}, kNow);
     };
     EXPECT_TRUE(end_session(StopPolicy::kResumeProven).is_unresolved);
     EXPECT_EQ(end_session(StopPolicy::kResumeProven).signal, StopSignal::kNone);
     EXPECT_EQ(end_session(StopPolicy::kResumeUnproven).signal, StopSignal::kContinue);
     EXPECT_EQ(end_session(StopPolicy::kLeaveStopped).signal, StopSignal::kNone);
   }
-  EXPECT_TRUE(compute_stop_transition(joined.entry, {.state = StopState::kRunning}, {.kind = Kind::kPoll, .caller = holder}, kNow)
+  EXPECT_TRUE(compute_stop_transition(joined.entry, {.state = StopState::kRunning},
+                                      {.kind = Kind::kPoll, .caller = holder}, kNow)
                   .entry.holders.empty());
 }
 
