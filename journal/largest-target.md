@@ -22,9 +22,25 @@ reader and only the lossy machine, the same 32 losses cost one read of 1.2 s. Th
 
 A wrong guess in the benchmark: it first expected `complete` from the small jobs. They are `partial` with all their ranks, because an unreachable node could have a second claim.
 
-## Why the dead node servers count as late
+## A wrong fault
 
-This is from reading, and was not confirmed by a run. The benchmark drops only a daemon's *listening* ports. But a node server on its relay's host keeps the connection on which it has joined
-(`ChildDaemon::should_keep_join_link`), and that has an ephemeral port at the node's end. So the kernel still acknowledges the relay's requests, and the fault is a hung node server on a live host, which is awaited for 4 s by design.
-The run that took 1.2 s fits if those links had been replaced by then, since a relay connects to the listening port. The second wait is probably that of the node servers which were paused after the first one had begun.
-To imitate a lost host, the rule must also drop the ports of the daemon's established connections (`ss -a` instead of `ss -l`).
+The slow reads were the method's fault. It dropped only a daemon's *listening* ports. But a node server on its relay's host keeps the connection on which it has joined, which has an ephemeral port. So the kernel still acknowledged
+the relay's requests, and the fault was a hung node server on a live host, which is awaited for 4 s by design. The last row below drops all ports of the daemon. a2555a5f was not run that way.
+
+## After the changes: 53d944ad
+
+The limit took 55 ms (p99 98) on these machines. Here the machine is cut off during the load, 2 s after the node servers die.
+
+| | reads | p50 | p99 | worst | the other jobs' p50; p99 |
+| --- | --- | --- | --- | --- | --- |
+| One reader, right after the launch | 84 | 110 | 1,610 | 1,610 | 8; 2,019 |
+| 16 readers, right after another launch | 495 | 106 | 1,300 | 1,309 | 13; 983 |
+| **16 readers** | 2,033 | 111 | 198 | 293 | 7; 26 |
+| All faults, with 32 hung node servers | 3,835 | 127 | 297 | 4,241 | 9; 72 |
+| **All faults, with 32 dead ones** | 6,052 | 89 | 519 | 1,204 | 7; 28 |
+
+No read lacked a healthy rank, so both targets are met. But the readers wait for their replies, so a long wait counts only once for each: the faults cost three successive reads of 1.0-1.2 s, which are 0.8% of the
+samples and 8% of the time. The lost relay cost reads of 0.5 s.
+
+**What breaks: the first seconds.** In all three launches, reads took 1.2-2.1 s at first, and the front end counted about 100 delayed calls. We infer that the first opens of the small jobs, at 100 a second, ask every node and fill the queue,
+because later opens are pruned. That is not fixed.

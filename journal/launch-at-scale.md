@@ -100,3 +100,25 @@ slowest took 5.1 s, and 9.4-11.4 s where 36 s were withheld from it. **So 10 s a
 | The same with a standby on that machine, which takes over after 1.6 s of silence | 1.81 |
 
 A standby had the state 0.04 s after its start. `tgfs down` took 0.8 s at 16,000 nodes, and 1.8-5.0 s at 160,000 with either code.
+
+## Ten launches
+
+On a third cluster, 6385dd68 was launched ten times at 160,000 nodes. The other builds ran after the first and the second. All succeeded, and gave one answer, which a model checked.
+
+| code | launch to first answer, s | the front end's CPU time, s | first read, ms | that, in later reads |
+| --- | --- | --- | --- | --- |
+| a2555a5f | 12.6, 13.1 | 11.8, 11.6 | 1,306, 1,752 | 3.0, 3.1 |
+| 6791dcce, without the warm-up | 8.8, 9.0 | 3.9, 4.0 | 1,498, 1,374 | 3.5, 3.8 |
+| **6385dd68** | 6.8-8.6 | 3.6-4.3 | 420-878 | 1.2-1.6 in six, and 2.2-2.9 in four |
+
+So the warm-up halves the first read. In the four slow ones, the front end used 120-240 ms of CPU time, against 90-170 in the others and about 70 for a later read. It builds the member table and fetches
+the stacks, and each of those launches had one to five hedges.
+
+At 16,000 nodes, three alternating launches took 1.06-1.27 s, against 1.19-1.43 for d55b0bcb. With the workload's generation inside the timed span, the same machines had seemed slower than d55b0bcb.
+
+| until a complete open and read, s | 16,000 nodes | 160,000 nodes |
+| --- | --- | --- |
+| The front end is killed; paused | 0.15-0.19; 2.4 | 1.4-1.8; 3.5-3.6 |
+| A standby takes over after a kill; a pause | 1.7-1.8; 2.5 | 2.7-2.9; 3.8 |
+
+The logs of these launches have five steps of the front end's loop above 50 ms, with at most 75. Another launch had one of 103.

@@ -57,3 +57,52 @@ work: without any fault, the front end counted 18 hedges and 1,047 discarded rep
 
 All 141 reads during those faults had every healthy rank. A second limit at 160,000 nodes, a launch of d55b0bcb and a profile were run too, but their output was lost with the machines:
 the disk that should have received it was full.
+
+## After the changes
+
+The same questions, for the changed code in turn with d55b0bcb and 0.4.0.
+
+Another set of machines ran 53d944ad. Its limit rose from 12 to 22 ms within two minutes, so at 16,000 nodes the builds can't be told apart.
+
+| | 16,000 nodes, 100 reads | 160,000 nodes, 40 reads |
+| --- | --- | --- |
+| **The limit,** p50 / p99, before and after each round | 12 / 30; 18 / 27; 16 / 44; 22 / 36 | 129 / 179; 106 / 178; 120 / 196; 141 / 206 |
+| **Without recorders,** p50 / worst of 40 and of 7 reads | 32 / 50; 55 / 75; 42 / 75 | 282 / 367; 292 / 419; 278 / 500 |
+| d55b0bcb, after each of those | 28 / 51; 28 / 52; 55 / 77 | 337 / 574; 324 / 897; 214 / 364 |
+| 0.4.0, after that | Not run | 540 / 641; 687 / 1,460; 620 / 1,049 |
+| The request has reached half of the machines; 90%; all | 3, 2; 5, 4; 11, 10 | 6, 6; 8, 7; 12, 31 |
+| Their daemons have it | 12, 12; 26, 29; 50, 101 | 97, 101; 156, 166; 325, 529 |
+| Their daemons have replied | 14, 14; 29, 29; 55, 127 | 101, 106; 157, 167; 328, 538 |
+| Their last merged reply has left | 18, 19; 37, 34; 60, 128 | 125, 124; 218, 541; 334, 542 |
+| `open()` has returned; the last byte | 66, 136; 72, 138 | 338, 545; 378, 579 |
+| The long tail, from 90% to the last machine | 23 | 116 |
+| Up to the 90%: computing; sending and receiving; scheduling | 11%; 10%; 5% | 20%; 17%; 9% |
+| The tunnel and the recorders; no sample | 3%; 5% | 10%; 5% |
+| Idle, waiting for the slowest machines; read from disks | 67%; 0 MiB | 39%; 0 MiB |
+| The last machine: no sample; tgfs; idle | 36%; 29%; 31% | 30%; 46%; 11% |
+| CPU time that the hypervisor withheld: the usual last machines; the median one | 17%, 13% and 13%; 1% | 29%; 1% |
+| The front end's CPU time for a read | 8-9 | 50-64; d55b0bcb 56-76 |
+| Replies that the front end discarded in each launch | 0 | 0, 0, 0; d55b0bcb 152, 65, 132 |
+
+**The cliffs are gone, and the typical read is no faster.** The slowest read now ends 34 ms after its open, against 534, and a slow machine gets no repeated work. One machine, from which the hypervisor withheld 29%,
+was last in 32 of 40 reads.
+
+On one idle machine with 32 cores, three alternating runs at 16,000 nodes gave a p50 of 69.4, 67.6 and 68.6 ms for f1b48d3f, and 68.1, 67.6 and 64.4 for d55b0bcb. The limit was 27-31.
+
+## The targets
+
+H is the healthy p99 of the same launch. A ratio uses the mean of the limits before and after.
+
+| target | result | what stands in the way |
+| --- | --- | --- |
+| p50 within 2 limits | **Missed:** 2.2-3.2 at 16,000 nodes, and 2.1-2.6 at 160,000 | The daemons' CPU time alone is [2.0-2.2 limits](prefetch-bound.md), and the last machine is idle for only 11% of a read at 160,000 nodes. A perfect prefetch would save 3 of 92 us a node. Records outside libssl would save 15%, and are rejected for security. |
+| p99 within 2.5 of the limit's | The worst reads took 1.8-2.1 and 2.1-2.5. In a later series of 39 at 160,000 nodes, **2.7**. | The same |
+| The worst read at most that of 0.4.0 | Met: 0.3-0.6 times | |
+| A cut-off machine with a top relay: H + 1.2 s | Met in four of five cuts: 1,101 (H = 492), and 1,119, 1,185 and 1,176 (H = 265). **Missed once:** 1,791, and then 1,005 (H = 556). | The nodes are given up 0.9-1.0 s after the read's start, so 0.2 s remain. The second wait of the miss is not explained: its log was not kept, and three repetitions did not show it. |
+| With `stragglers=skip`: H + 250 ms | [Met](shared-machines.md#measured), twice | |
+| The reads after the first that met a paused machine: 1.2 H | Met: one read of 4,697, then at most 495 (H = 556) | |
+| Launch to first answer in 10 s | Met [in ten launches](launch-at-scale.md#ten-launches), and missed on a more crowded cluster | CPU time that the hypervisor withholds from one machine |
+| The first read within 2 later ones | Met in six of those ten, with 1.2-1.6. **Missed in four,** with 2.2-2.9. | See [there](launch-at-scale.md#ten-launches). |
+| 16 readers, 0.1 s apart: 2 H | Met: 304-902 (H = 556) | |
+| 30 spinning ranks within 1.5 limits | **Missed:** 2.2-2.9 | [The parts outside the sampling](spinning-ranks.md) take 1.4 limits. |
+| The largest target | [Met](largest-target.md), except in the first two seconds after a launch | |
