@@ -14,7 +14,7 @@
 
 namespace tgfs {
 
-// An immutable parsed set. Parsing and `contains` do not expand ranges. Copies are cheap.
+// An immutable parsed set. Parsing does not expand ranges. Copies are cheap.
 class NameSet {
  public:
   // Decodes `%XX` escapes. Returns EINVAL for bad syntax and E2BIG for more than kMaxSize names.
