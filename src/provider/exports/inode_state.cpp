@@ -24,6 +24,14 @@ Registry& get_registry() {
   return registry;
 }
 
+// Counts the buffers above kCopyChunkBytes, which may take half of the daemon's budget. A commit can do
+// without one, whereas the next request of another write fails without memory.
+const std::shared_ptr<MemoryBudget>& get_append_buffer_budget() {
+  // Never destroyed, as the registry.
+  static const auto& budget = *new std::shared_ptr(std::make_shared<MemoryBudget>());
+  return budget;
+}
+
 InodeKey get_inode_key(const Inode& inode) { return {inode.get_status().st_dev, inode.get_status().st_ino}; }
 
 }  // namespace
@@ -88,7 +96,13 @@ Status InodeState::commit_appends(StagedAppends& appends, uint64_t end) {
   const RunningCommit commit;
   const uint64_t size = end - std::min<uint64_t>(end, appends.committed_size);
   MemoryReservation memory(get_process_budget(), MemoryUse::kFileContent);
-  if (!memory.resize(std::min(size, kMaxAppendBytes))) memory.force_size(std::min(size, kCopyChunkBytes));
+  MemoryReservation share(get_append_buffer_budget());
+  share.force_size(size > kCopyChunkBytes ? std::min(size, kMaxAppendBytes) : 0);
+  if (share.get_budget()->get_used_bytes() > memory.get_budget()->get_limit_bytes() / 2 ||
+      !memory.resize(std::min(size, kMaxAppendBytes))) {
+    share.force_size(0);
+    memory.force_size(std::min(size, kCopyChunkBytes));
+  }
   while (appends.status && appends.committed_size < end) {
     const uint64_t offset = appends.committed_size;
     appends.status = mark_unknown(appends.bytes.read_bytes(offset, std::min(memory.size(), end - offset))
