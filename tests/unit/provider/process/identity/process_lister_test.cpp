@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <sched.h>
 #include <sys/mount.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <future>
@@ -19,9 +20,10 @@ using testing::Not;
 constexpr Duration kMaxDirectoryAge = 1h;
 constexpr int kSkipStatus = 77;
 
+// Under ThreadSanitizer, a child of `fork` starts a thread, which takes a PID at an unknown time.
 pid_t start_process() {
-  const pid_t pid = fork();
-  while (pid == 0) pause();
+  const auto pid = static_cast<pid_t>(syscall(SYS_clone, SIGCHLD, nullptr, nullptr, nullptr, nullptr));
+  while (pid == 0) syscall(SYS_ppoll, nullptr, 0, nullptr, nullptr, 0);
   return pid;
 }
 
